@@ -11,33 +11,22 @@ import resource
 import socket
 import statistics
 import subprocess
-import sys
 import tempfile
 import time
-from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
 from headwater_lab.running.ports import reserve_ports
+from machines import seconds_until
 from measuring import ROOT
 
 HEADWATER, LONG_RUN = ROOT / "build/bin/headwater", ROOT / "build/bin/bench-long-run"
 REPLICAS = 3
-PATIENCE_S = 300
 
 
 def call(*words: object) -> str:
     return subprocess.run(list(map(str, words)), check=True, stdout=subprocess.PIPE).stdout.decode()
-
-
-def seconds_until(done: Callable[[], object]) -> float:
-    began = time.monotonic()
-    while not done():
-        if time.monotonic() - began > PATIENCE_S:
-            sys.exit(f"gave up after {PATIENCE_S} s")
-        time.sleep(0.02)
-    return time.monotonic() - began
 
 
 def show_time(name: str, *words: object, repeats: int = 5) -> None:

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/convert.h"
+#include "base/try.h"
 
 namespace headwater::paxos {
 
@@ -21,8 +22,7 @@ Acceptor::Acceptor(const AgreementConfig& config, const JournalContents& content
 }
 
 void Acceptor::Load(const JournalContents& contents) {
-  const auto visit = [this](const proto::Manifest& manifest) { host_.OnLoaded(manifest); };
-  HW_CHECK(ledger_.Load(contents.manifests, contents.read_back, visit).ok());
+  HW_CHECK(ledger_.Resume(contents).ok());
   salvaged_ = contents.salvaged;
   if (contents.trust == DiskTrust::kNone || !record_.ParseFromString(contents.acceptor)) {
     record_.Clear();
@@ -57,6 +57,11 @@ void Acceptor::Stamp(Message& message) const {
 void Acceptor::Send(RegionId to, Message& message) {
   Stamp(message);
   host_.Send(to, message);
+}
+
+void Acceptor::SendBulk(RegionId to, Message& message) {
+  Stamp(message);
+  host_.SendBulk(to, message);
 }
 
 void Acceptor::SendToReplicas(Message& message) {
@@ -157,6 +162,13 @@ void Acceptor::Write(bool whole) {
   unsaved_ = false;
 }
 
+Status Acceptor::SkipTo(const std::string& snapshot) {
+  HW_TRY(ledger_.SkipTo(snapshot, journal_));
+  host_.OnChosen(ledger_.at(ledger_.size()));
+  Learn({});
+  return {};
+}
+
 void Acceptor::Learn(const Manifests& manifests) {
   LedgerTip tip = ledger_.tip();
   std::vector<const proto::Manifest*> fresh;
@@ -172,12 +184,12 @@ void Acceptor::Learn(const Manifests& manifests) {
   for (const proto::Manifest& manifest : manifests) {
     if (manifest.index() > tip.size && !follows(manifest)) break;
   }
-  if (fresh.empty()) return;
   std::deque<proto::Manifest> own;
   while (salvaged_.contains(tip.size + 1) &&
          own.emplace_back().ParseFromString(salvaged_.at(tip.size + 1)) && follows(own.back())) {
   }
   salvaged_.erase(salvaged_.begin(), salvaged_.upper_bound(tip.size));
+  if (fresh.empty()) return;
   journal_.AppendManifests(stored);
   for (const proto::Manifest* manifest : fresh) {
     ledger_.Append(*manifest);

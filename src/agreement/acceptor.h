@@ -48,8 +48,14 @@ class Acceptor {
   // Never zero.
   std::uint64_t Random() { return random_() | 1U; }
   bool Holds(const proto::Manifest* next) { return host_.Holds(next); }
+  // Whether the disk has all that a vote stands for: those payloads, and every entry of the ledger.
+  bool Backs(const proto::Manifest* next) {
+    return Holds(next) && ledger_.lacked_chapters().empty();
+  }
+  [[nodiscard]] const AgreementHost& host() const { return host_; }
   // Each adds this hub's state to the message.
   void Send(RegionId to, Message& message);
+  void SendBulk(RegionId to, Message& message);
   void SendToReplicas(Message& message);
 
   // Takes in the sender's crash vector and tenures.
@@ -78,6 +84,12 @@ class Acceptor {
   void SaveTenure(std::uint64_t tenure);
   // Durably appends those of the chosen `manifests` that continue the ledger.
   void Learn(const Manifests& manifests);
+  // These three are as in Ledger.
+  Status File() { return ledger_.File(journal_); }
+  Status SkipTo(const std::string& snapshot);
+  Status Fill(std::uint64_t chapter, std::span<const std::string> entries) {
+    return ledger_.Fill(chapter, entries, journal_);
+  }
 
  private:
   void Load(const JournalContents& contents);

@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include "agreement/acceptor.h"
+#include "agreement/backfill.h"
 #include "agreement/campaign.h"
 #include "agreement/follower.h"
 #include "agreement/kinship.h"
 #include "agreement/ledger_scrub.h"
+#include "agreement/ledger_server.h"
 #include "agreement/ledger_sync.h"
 #include "agreement/proposer.h"
 #include "agreement/recovery.h"
@@ -22,6 +24,7 @@ using paxos::Message;
 
 // No counter gets near this, and none that stays below it can overflow.
 constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 62U;
+constexpr Duration kFileAgain = std::chrono::seconds(10);
 
 // The ballot that the sender claims as its own, if the message makes such a claim.
 std::optional<Ballot> ClaimedBallot(const Message& message) {
@@ -59,7 +62,8 @@ class Agreement::Roles {
         campaign(acceptor, follower),
         sync(acceptor),
         kinship(acceptor),
-        scrub(acceptor, journal, contents.damage, now),
+        backfill(acceptor),
+        scrub(acceptor, journal, backfill, contents.damage, now),
         replaceable(config.machine.has_value()),
         began_(now),
         clock_(now) {
@@ -76,10 +80,13 @@ class Agreement::Roles {
     const std::optional<paxos::VoterId> voter_id = acceptor.quorum().VoterIdOf(from);
     if (!kinship.Admit(from, message)) return;
     scrub.OnEntries(message.entries().manifests());
-    if (acceptor.mending()) return sync.OnMessage(from, message);
+    backfill.OnEntries(from, message.entries(), now);
+    if (message.has_fetch()) paxos::ServeLedger(acceptor, from, message);
+    if (!acceptor.host().Informed()) return;
+    if (acceptor.mending()) return sync.OnMessage(from, message, now);
     acceptor.Observe(message);
     recovery.NoticeOwnPast(recovered);
-    sync.OnMessage(from, message);
+    sync.OnMessage(from, message, now);
     campaign.OnMessage(voter_id, message, now);
     if (message.has_ack() && proposer) proposer->OnAck(from, message, now);
     if (voter_id) DeliverFromReplica(from, *voter_id, message, now);
@@ -87,6 +94,9 @@ class Agreement::Roles {
 
   void Advance(Instant now) {
     scrub.Advance(now);
+    backfill.Advance(now);
+    if (now >= file_at_ && !acceptor.File().ok()) file_at_ = now + kFileAgain;
+    if (!acceptor.host().Informed()) return;
     if (acceptor.mending()) return sync.Advance(/*leaderless=*/true, now);
     recovery.Advance(now);
     follower.Advance(now);
@@ -126,6 +136,7 @@ class Agreement::Roles {
   paxos::Campaign campaign;
   paxos::LedgerSync sync;
   paxos::Kinship kinship;
+  paxos::Backfill backfill;
   paxos::LedgerScrub scrub;
   std::optional<paxos::Proposer> proposer;
   Ballot ballot = 0;
@@ -179,6 +190,7 @@ class Agreement::Roles {
   AwakeClock clock_;
   int patience_ = 1;
   Instant proposed_at_;
+  Instant file_at_;
 };
 
 Agreement::Agreement(const AgreementConfig& config, const JournalContents& contents,
@@ -251,7 +263,9 @@ bool Agreement::displaced() const { return roles_->recovery.displaced(); }
 
 bool Agreement::may_vote() const { return roles_->acceptor.voter(); }
 
-bool Agreement::voting() const { return recovered() && roles_->acceptor.voter(); }
+bool Agreement::voting() const {
+  return recovered() && roles_->acceptor.voter() && ledger().lacked_chapters().empty();
+}
 
 std::optional<RegionId> Agreement::leader() const {
   return roles_->elected() ? roles_->acceptor.self() : roles_->follower.leader();
@@ -278,6 +292,10 @@ std::string Agreement::waiting_for() const {
   if (roles_->acceptor.mending()) {
     return "its disk has lost " + damage().unrepaired() +
            ", and it waits for a hub that has a good copy";
+  }
+  if (const std::size_t lacked = ledger().lacked_chapters().size(); lacked > 0 && !unanswered()) {
+    return "it is fetching the ledger's older entries, of which " +
+           std::to_string(lacked * ledger().chapter_entries()) + " are left";
   }
   if (std::string reason = roles_->recovery.waiting_for(); !reason.empty()) return reason;
   if (!leader()) {

@@ -22,14 +22,18 @@ class AgreementHost {
   virtual ~AgreementHost() = default;
 
   virtual void Send(RegionId to, const proto::AgreementMessage& message) = 0;
+  // For a large one, which must not hold up the others.
+  virtual void SendBulk(RegionId to, const proto::AgreementMessage& message) { Send(to, message); }
   // Whether this hub holds, fsynced, all that rebuilds the ledger's newest version and, if `next`
   // is given, its payload too. `next` follows the ledger's head. If the answer is no, the hub sets
   // about fetching what it lacks, and calls OnTick when it has more.
   virtual bool Holds(const proto::Manifest* next) = 0;
-  // `manifest` was chosen, and is now the last one in the ledger and the journal.
+  // `manifest` was chosen, and is now the last one in the ledger and the journal. Only while the
+  // host MaySkip can it miss some before that.
   virtual void OnChosen(const proto::Manifest& manifest) = 0;
-  // Each manifest that the disk holds at the start, from within Agreement's constructor.
-  virtual void OnLoaded(const proto::Manifest& /*manifest*/) {}
+  [[nodiscard]] virtual bool MaySkip() const { return true; }
+  // Whether Holds can answer yet. Until then, the hub only repairs old entries and serves them.
+  [[nodiscard]] virtual bool Informed() const { return true; }
 };
 
 struct AgreementConfig {
@@ -88,7 +92,7 @@ class Agreement {
   [[nodiscard]] bool displaced() const;
   // Whether this hub is a replica that needs no recovery, though its ledger may be behind.
   [[nodiscard]] bool may_vote() const;
-  // Whether this hub is a recovered replica.
+  // Whether this hub is a recovered replica, with all of its ledger's chapters.
   [[nodiscard]] bool voting() const;
   // The leader that this hub has heard lately, which may be itself, and its ballot. Ballots rise.
   [[nodiscard]] std::optional<RegionId> leader() const;

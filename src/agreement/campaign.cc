@@ -34,7 +34,7 @@ bool Campaign::Due(Instant now) {
   }
   if (!due_since_) due_since_ = now;
   // One that lacks the newest version lets every other replica have its turn first.
-  return id_ != 0 || now >= *due_since_ + (quorum.size() - 1) * kTurn || acceptor_.Holds(nullptr);
+  return id_ != 0 || now >= *due_since_ + (quorum.size() - 1) * kTurn || acceptor_.Backs(nullptr);
 }
 
 void Campaign::Stop() {

@@ -83,7 +83,7 @@ bool Follower::TryToVote() {
   }
   const proto::Manifest& manifest = proposal.manifest();
   if (manifest.index() != acceptor_.ledger().size() + 1) return false;
-  if (!acceptor_.ledger().Admits(manifest).ok() || !acceptor_.Holds(&manifest)) return false;
+  if (!acceptor_.ledger().Admits(manifest).ok() || !acceptor_.Backs(&manifest)) return false;
   acceptor_.Accept(proposal);
   acceptor_.Save();
   offer_->voted = true;

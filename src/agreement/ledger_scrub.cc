@@ -7,9 +7,9 @@
 
 namespace headwater::paxos {
 
-LedgerScrub::LedgerScrub(Acceptor& acceptor, Journal& journal,
+LedgerScrub::LedgerScrub(Acceptor& acceptor, Journal& journal, Backfill& backfill,
                          const std::vector<std::string>& found, Instant now)
-    : acceptor_(acceptor), journal_(journal), scrub_at_(now + kScrubEvery) {
+    : acceptor_(acceptor), journal_(journal), backfill_(backfill), scrub_at_(now + kScrubEvery) {
   for (const std::string& damage : found) Note(damage);
 }
 
@@ -21,6 +21,7 @@ void LedgerScrub::Note(const std::string& damage) {
 void LedgerScrub::Advance(Instant now) {
   const Ledger& ledger = acceptor_.ledger();
   std::set<std::uint64_t> found = ledger.TakeUnreadable();
+  for (const LedgerIndex index : found) backfill_.Hurry(ledger.ChapterOf(index));
   if (now >= scrub_at_) {
     scrub_at_ = now + kScrubEvery;
     const JournalDamage scrubbed = journal_.Scrub();
@@ -31,6 +32,7 @@ void LedgerScrub::Advance(Instant now) {
   }
   LedgerEntries remembered;
   for (const LedgerIndex index : found) {
+    if (ledger.lacked_chapters().contains(ledger.ChapterOf(index))) continue;
     if (!damaged_.insert(index).second) continue;
     Note(fmt::format("entry {} of the ledger is damaged", index));
     if (Result<std::string> bytes = ledger.ReadBytes(index); bytes.ok())

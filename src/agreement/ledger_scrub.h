@@ -6,17 +6,18 @@
 #include <string>
 
 #include "agreement/acceptor.h"
+#include "agreement/backfill.h"
 
 namespace headwater::paxos {
 
 class LedgerScrub {
  public:
-  // A call checks 256 entries, so a pass over three weeks' ledger takes under two hours.
+  // A call checks a chapter, so a pass over three weeks' ledger takes 20 minutes.
   static constexpr Duration kScrubEvery = std::chrono::seconds(2);
 
   // `found` is what the start saw.
-  LedgerScrub(Acceptor& acceptor, Journal& journal, const std::vector<std::string>& found,
-              Instant now);
+  LedgerScrub(Acceptor& acceptor, Journal& journal, Backfill& backfill,
+              const std::vector<std::string>& found, Instant now);
 
   void OnEntries(const Manifests& manifests);
   void Advance(Instant now);
@@ -32,6 +33,7 @@ class LedgerScrub {
 
   Acceptor& acceptor_;
   Journal& journal_;
+  Backfill& backfill_;
   std::set<std::uint64_t> damaged_;
   proto::Damage damage_;
   Instant scrub_at_;

@@ -1,21 +1,38 @@
 #include "agreement/ledger_sync.h"
 
-#include "agreement/timing.h"
 #include "base/convert.h"
 #include "config/config.h"
 
 namespace headwater::paxos {
+namespace {
+
+constexpr Duration kLongestSnapshotTimeout = std::chrono::seconds(16);
+
+}  // namespace
 
 LedgerSync::LedgerSync(Acceptor& acceptor)
     : acceptor_(acceptor), sizes_(kMaxRegions), probed_(acceptor.self()) {}
 
-void LedgerSync::OnMessage(RegionId from, const Message& message) {
+void LedgerSync::OnMessage(RegionId from, const Message& message, Instant now) {
   sizes_[from] = message.ledger_size();
-  if (message.has_fetch()) Serve(from, message.fetch());
-  if (message.has_entries()) Take(from, message.entries());
+  if (!message.entries().snapshot().empty()) return Skip(message.entries());
+  if (message.has_entries()) Take(from, message.entries(), now);
 }
 
-void LedgerSync::Take(RegionId from, const Message::Entries& entries) {
+void LedgerSync::Skip(const Message::Entries& entries) {
+  // It may answer an earlier process, which had another disk.
+  if (entries.after() != acceptor_.ledger().head().low) return;
+  const Status skipped =
+      acceptor_.host().MaySkip() ? acceptor_.SkipTo(entries.snapshot()) : Status();
+  if (!skipped.ok()) {
+    reads_snapshots_ = skipped.error().code != ErrorCode::kInvalid;
+    return;
+  }
+  asked_.reset();
+  snapshot_timeout_ = kFetchTimeout;
+}
+
+void LedgerSync::Take(RegionId from, const Message::Entries& entries, Instant now) {
   const std::uint64_t before = acceptor_.ledger().size();
   acceptor_.Learn(entries.manifests());
   // This hub may have been the only one to learn its last entry, which its voters still hold.
@@ -26,18 +43,25 @@ void LedgerSync::Take(RegionId from, const Message::Entries& entries) {
     acceptor_.Learn(chosen);
   }
   if (acceptor_.ledger().size() == before) return;
+  // Batches grow while they come quickly.
+  const bool goes_on = asked_ && sizes_[from] > acceptor_.ledger().size();
+  const bool quick = now < asked_at_ + kFetchTimeout / 2;
+  batch_bytes_ = goes_on ? std::min(batch_bytes_ * (quick ? 2 : 1), kMostBatchBytes) : kBatchBytes;
   asked_.reset();
   // A damaged ledger may be shorter than this one, and yet have its next entry.
   if (acceptor_.mending()) sizes_[from] = UINT64_MAX;
 }
 
 void LedgerSync::Advance(bool leaderless, Instant now) {
+  // Entries that came meanwhile would make the snapshot useless.
+  if (asked_ && timeout_ > kFetchTimeout && now < asked_at_ + timeout_) return;
   if (leaderless && now >= probed_at_ + (acceptor_.mending() ? kHeartbeat : kFetchTimeout)) {
     probed_at_ = now;
     probed_ = (probed_ + 1) % acceptor_.regions();
     if (probed_ != acceptor_.self()) Ask(probed_);
   }
-  if (asked_ && now < asked_at_ + kFetchTimeout) return;
+  if (asked_ && now < asked_at_ + timeout_) return;
+  if (asked_) batch_bytes_ = kBatchBytes;
   asked_.reset();
 
   // A random choice, since a peer that can be heard may be unable to hear.
@@ -49,14 +73,30 @@ void LedgerSync::Advance(bool leaderless, Instant now) {
   const RegionId peer = ahead[(acceptor_.Random() >> 1U) % ahead.size()];
   asked_ = peer;
   asked_at_ = now;
-  Ask(peer);
+  const bool snapshot = WantsSnapshot(peer);
+  if (snapshot) snapshot_timeout_ = std::min(2 * snapshot_timeout_, kLongestSnapshotTimeout);
+  timeout_ = snapshot ? snapshot_timeout_ : kFetchTimeout;
+  Ask(peer, snapshot);
 }
 
-void LedgerSync::Ask(RegionId peer) {
+// A damaged ledger may need only one entry to have many.
+bool LedgerSync::WantsSnapshot(RegionId peer) const {
+  const Ledger& ledger = acceptor_.ledger();
+  const auto salvaged = acceptor_.salvaged().upper_bound(ledger.size());
+  const std::uint64_t end = salvaged != acceptor_.salvaged().end() ? salvaged->first
+                            : acceptor_.mending() ? acceptor_.record().ledger_size()
+                                                  : sizes_[peer];
+  return reads_snapshots_ && acceptor_.host().MaySkip() &&
+         end >= ledger.size() + 2 * ledger.chapter_entries();
+}
+
+void LedgerSync::Ask(RegionId peer, bool snapshot) {
   sizes_[peer] = 0;
   Message message;
   Message::Fetch& fetch = *message.mutable_fetch();
   fetch.set_first_index(acceptor_.ledger().size() + 1);
+  fetch.set_snapshot(snapshot);
+  if (batch_bytes_ > kBatchBytes) fetch.set_most_bytes(batch_bytes_);
   const auto salvaged = acceptor_.salvaged().upper_bound(fetch.first_index());
   if (salvaged != acceptor_.salvaged().end()) {
     fetch.set_count(salvaged->first - fetch.first_index());
@@ -64,27 +104,6 @@ void LedgerSync::Ask(RegionId peer) {
     fetch.set_count(acceptor_.record().ledger_size() - acceptor_.ledger().size());
   }
   acceptor_.Send(peer, message);
-}
-
-void LedgerSync::Serve(RegionId to, const Message::Fetch& fetch) {
-  const Ledger& ledger = acceptor_.ledger();
-  Message message;
-  Message::Entries& entries = *message.mutable_entries();
-  std::size_t bytes = 0;
-  for (LedgerIndex index = fetch.first_index(); index != 0 && bytes < kBatchBytes; ++index) {
-    if (fetch.count() != 0 && index - fetch.first_index() == fetch.count()) break;
-    const auto salvaged = acceptor_.salvaged().find(index);
-    if (index > ledger.size() && salvaged == acceptor_.salvaged().end()) break;
-    const Result<std::string> stored =
-        index <= ledger.size() ? ledger.ReadBytes(index) : salvaged->second;
-    if (!stored.ok()) break;  // The peer turns to another hub for this one.
-    bytes += stored->size();
-    entries.add_manifests()->ParseFromString(*stored);
-  }
-  const proto::Manifest& vote = acceptor_.record().accepted().manifest();
-  if (bytes == 0 && fetch.count() != 0 && vote.index() == fetch.first_index())
-    *entries.mutable_vote() = vote;
-  if (bytes > 0 || entries.has_vote()) acceptor_.Send(to, message);
 }
 
 }  // namespace headwater::paxos

@@ -120,7 +120,7 @@ void Proposer::TryToChoose() {
   if (!open_) return;
   const proto::Manifest& manifest = open_->manifest();
   Claim& own_vote = peers_[acceptor_.self()].vote;
-  if (own_vote.number != manifest.index() && acceptor_.Holds(&manifest)) {
+  if (own_vote.number != manifest.index() && acceptor_.Backs(&manifest)) {
     acceptor_.Accept(*open_);
     acceptor_.Save();
     own_vote = {manifest.index(), acceptor_.record().epoch()};

@@ -180,7 +180,7 @@ void Recovery::Advance(Instant now) {
 bool Recovery::MayAnnounce() const {
   if (!machine_ || MachineOfEpoch(acceptor_.newest_epoch(acceptor_.voter_id())) == *machine_)
     return Shortfall(reports()) == 0;
-  return Shortfall(acceptor_.Usable(reports())) == 0 && acceptor_.Holds(nullptr);
+  return Shortfall(acceptor_.Usable(reports())) == 0 && acceptor_.Backs(nullptr);
 }
 
 void Recovery::TryToAdopt() {
@@ -189,7 +189,7 @@ void Recovery::TryToAdopt() {
     if (Shortfall(std::span(usable).first(count)) > 0) continue;
     const proto::Proposal& inherited = usable[count - 1].accepted;
     // Others will count on this replica for the bytes behind whatever it says it has.
-    if (!acceptor_.Holds(inherited.ballot() == 0 ? nullptr : &inherited.manifest())) return;
+    if (!acceptor_.Backs(inherited.ballot() == 0 ? nullptr : &inherited.manifest())) return;
     *acceptor_.Edit().mutable_accepted() = inherited;
     acceptor_.Edit().set_doubtful_index(inherited.manifest().index());
     return machine_ ? ClaimTenure() : Finish();

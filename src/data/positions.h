@@ -35,6 +35,8 @@ struct SetPositions {
 
   // Removes and returns those that the region has.
   Ranges EndLease(std::uint32_t region, const Ranges& places);
+
+  friend HW_FIELDS(SetPositions, a, b, c, d, e, f, g);
 };
 
 // No entry can make it fail. Whatever doesn't fit, such as a lease of places that aren't free, has
@@ -76,6 +78,8 @@ class Positions {
   std::map<std::uint64_t, std::uint32_t> numbers_;  // By key.
   std::uint64_t index_ = 0;
   std::uint64_t whole_at_ = 0;
+
+  friend HW_FIELDS(Positions, a, b, c, d);
 };
 
 }  // namespace headwater::data

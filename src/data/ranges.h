@@ -7,6 +7,8 @@
 #include <span>
 #include <vector>
 
+#include "base/fields.h"
+
 namespace headwater::data {
 
 // Nothing is numbered this high.
@@ -18,6 +20,7 @@ struct Span {
 
   [[nodiscard]] std::uint64_t count() const { return end - first; }
   bool operator==(const Span&) const = default;
+  friend HW_FIELDS(Span, a, b);
 };
 
 // In any order, and they may overlap.
@@ -65,6 +68,8 @@ class Ranges {
   void AppendWithin(Span span, Spans& out) const;
 
   Spans spans_;
+
+  friend HW_FIELDS(Ranges, a);
 };
 
 }  // namespace headwater::data

@@ -177,7 +177,8 @@ class Machine final : public Hub {
     const JournalContents& journal = gathering.journal = gathering.store->TakeContents();
     if (journal.trust == DiskTrust::kFormatted) DrainMark::Remove(options_.runtime_dir);
     // The first entries only grant incarnations, but a mistake shows before any of them.
-    const bool new_run = journal.trust != DiskTrust::kNone && journal.manifests.empty();
+    const bool new_run = journal.trust != DiskTrust::kNone && journal.manifests.empty() &&
+                         journal.snapshot.index == 0;
     if (assignment.stripe == 0)
       gathering.links = std::make_unique<WorkerLinks>(assignment, new_run);
     gathering_.emplace(std::move(gathering));

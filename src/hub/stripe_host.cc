@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/try.h"
+#include "global/head/bulk_message.h"
 #include "hub/machines/loans.h"
 
 namespace headwater {
@@ -59,23 +60,25 @@ HubStatus StripeHost::status() {
 // Ticks queue behind arrivals, so dropping these while ticks are late bounds the queue. They are
 // made up for like those of a broken connection.
 Status StripeHost::OpenMesh() {
+  const auto deliver = [this](RegionId from, const std::string& bytes) {
+    proto::HubMessage parsed;
+    if (!parsed.ParseFromString(bytes)) return;
+    stripe_->OnMessage(from, parsed);
+    OnMessage(from, parsed);
+  };
   Mesh::Receivers receivers{
       .on_message =
-          [this](RegionId from, std::string message) {
+          [this, deliver](RegionId from, std::string message) {
             // These pass the control thread by, so that a hub whose disk hangs can say so.
             if (Survey::Owns(message)) return assignment_.monitor.OnMessage(from, message);
             if (stalled()) return;
-            Control([this, from, bytes = std::move(message)] {
-              proto::HubMessage parsed;
-              if (!parsed.ParseFromString(bytes)) return;
-              stripe_->OnMessage(from, parsed);
-              OnMessage(from, parsed);
-            });
+            Control([deliver, from, bytes = std::move(message)] { deliver(from, bytes); });
           },
       .on_parcel =
-          [this](RegionId from, std::string header, Blob body) {
+          [this, deliver](RegionId from, std::string header, Blob body) {
             if (stalled()) return;
-            Control([this, from, header = std::move(header), body = std::move(body)] {
+            Control([this, deliver, from, header = std::move(header), body = std::move(body)] {
+              if (IsBulkMessage(header)) return deliver(from, TextOf(*body));
               stripe_->OnParcel(from, header, body);
             });
           }};

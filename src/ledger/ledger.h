@@ -15,57 +15,25 @@
 #include "base/layout.h"
 #include "headwater/result.h"
 #include "headwater/types.h"
-#include "ledger/run_health.h"
-#include "proto/manifest.pb.h"
-#include "store/storage.h"
-#include "work/outage.h"
+#include "ledger/ledger_state.h"
 
 namespace headwater {
-
-// A region's open incarnation. All zero before its first grant.
-struct RegionStanding {
-  std::uint64_t incarnation = 0;
-  std::uint64_t nonce = 0;
-  std::uint64_t judged = 0;  // Every sequence up to this one has its verdict.
-};
-
-using KeptVersions = std::map<std::uint64_t, proto::Kept>;
-
-// All that decides what may come next in a ledger. It is cheap to copy, so a batch of manifests can
-// be checked before any of it is stored.
-struct LedgerTip {
-  std::uint64_t size = 0;
-  Digest head;
-  std::uint64_t versions = 0;
-  std::uint64_t attested = 0;  // No version below this one may be attested any more.
-  std::map<RegionId, RegionStanding> standings;
-  std::shared_ptr<const KeptVersions> kept = std::make_shared<const KeptVersions>();
-  VersionNumber restored_at = 0;  // The version that the last restore made. Earlier work is void.
-  VersionNumber restored_from = 0;
-  VersionNumber undo = 0;     // As Replaced was before that restore.
-  std::uint64_t pins_at = 0;  // The index of the last manifest that pinned or unpinned a version.
-
-  // The version to keep for the newest one's weights. A restore has no checkpoint of its own.
-  [[nodiscard]] VersionNumber Replaced() const;
-  // Whether only an operator's wish can end its keeping.
-  [[nodiscard]] bool Protects(const proto::Kept& each) const {
-    return each.pinned() || each.version() == undo;
-  }
-
-  // The tip after `manifest`, or why it may not come next.
-  [[nodiscard]] Result<LedgerTip> After(const proto::Manifest& manifest) const;
-};
 
 // For one thread, const calls too.
 class Ledger {
  public:
-  static constexpr std::uint64_t kRecentEntries = 1024;
+  // So many stay in memory.
+  static constexpr std::uint64_t kRecentEntries = kChapterEntries;
 
-  // Fills an empty ledger, up to the first manifest that may not come next. Given a `source`, which
-  // must hold each manifest before it is appended, only the recent ones stay in memory.
-  // `visit` gets each manifest that is taken.
-  Status Load(std::span<const std::string> manifests, ManifestSource source = {},
-              const std::function<void(const proto::Manifest&)>& visit = {});
+  Ledger() = default;
+  // For tests, which need short chapters.
+  explicit Ledger(std::uint64_t chapter_entries) { state_.chapter_entries = chapter_entries; }
+
+  // Adds manifests, up to the first that may not come next. Given a `source`, which must hold each
+  // manifest before it is appended, only the recent ones stay in memory.
+  Status Load(std::span<const std::string> manifests, ManifestSource source = {});
+  // Fills an empty ledger from a disk's snapshot and the entries after it.
+  Status Resume(const JournalContents& contents);
 
   // Whether `manifest` may come next: its index, parent and version follow on, each region's
   // judgements are its open incarnation's next sequences, and each grant adds 1.
@@ -73,16 +41,32 @@ class Ledger {
   // Requires Admits.
   void Append(const proto::Manifest& manifest);
 
-  [[nodiscard]] const LedgerTip& tip() const { return tip_; }
+  // The newest snapshot, which is of the last whole chapter's end. Empty before the first.
+  [[nodiscard]] const LedgerSnapshot& snapshot() const { return snapshot_; }
+  // Stores the snapshot and the chapters before it, if that is due. A failure costs only the next
+  // start some time, and a later call goes on from there.
+  Status File(LedgerShelf& shelf);
+  // Goes on from a longer ledger's snapshot, once that is stored. It then lacks the chapters
+  // between. Fails with kInvalid if this program can't read the snapshot.
+  Status SkipTo(const std::string& snapshot, LedgerShelf& shelf);
+  // Stores a chapter that it lacks. Fails with kInvalid if those are not its entries.
+  Status Fill(std::uint64_t chapter, std::span<const std::string> entries, LedgerShelf& shelf);
+  [[nodiscard]] const std::set<std::uint64_t>& lacked_chapters() const { return lacked_; }
+  [[nodiscard]] std::uint64_t chapter_entries() const { return state_.chapter_entries; }
+  [[nodiscard]] std::uint64_t ChapterOf(LedgerIndex index) const { return state_.ChapterOf(index); }
+  // For one before the snapshot. The entries that it can't read are empty.
+  [[nodiscard]] std::vector<std::string> ReadChapter(std::uint64_t chapter) const;
+
+  [[nodiscard]] const LedgerTip& tip() const { return state_.tip; }
   [[nodiscard]] std::uint64_t size() const;  // Also the last index.
   [[nodiscard]] Digest head() const;         // The last manifest's digest. Zero if there is none.
   // The first manifest's digest, which names the history: it holds random nonces. Zero if none.
-  [[nodiscard]] Digest origin() const { return origin_; }
-  // Fails only if an old manifest was damaged on the disk while this process ran.
+  [[nodiscard]] Digest origin() const { return state_.origin; }
+  // Fails if an old manifest is damaged on the disk, or in a chapter that it lacks. The hub then
+  // fetches that manifest, so a later call may succeed.
   [[nodiscard]] Result<proto::Manifest> Read(LedgerIndex index) const;
   [[nodiscard]] Result<std::string> ReadBytes(LedgerIndex index) const;
-  // Ends the process on such damage, which the next start repairs from the other hubs. The recent
-  // manifests are in memory, and so is the newest version's.
+  // Ends the process if Read fails. The newest manifest and the newest version's are in memory.
   [[nodiscard]] proto::Manifest at(LedgerIndex index) const;
 
   // The indexes that have failed to be read since this was last asked.
@@ -90,7 +74,9 @@ class Ledger {
     return std::exchange(unreadable_, {});
   }
 
-  // The digest that a majority computed, if a manifest has recorded it.
+  // The digest that a majority computed, if a manifest has recorded it. Fails as Read does.
+  [[nodiscard]] Result<std::optional<Digest>> FindAttested(VersionNumber version) const;
+  // The same, for callers that can do without it or ask again.
   [[nodiscard]] std::optional<Digest> Attested(VersionNumber version) const;
 
   // The newest version's number, and the model's layout. Empty before version 0.
@@ -108,64 +94,60 @@ class Ledger {
   [[nodiscard]] LedgerIndex IndexOf(VersionNumber version) const;
   // The run's progress at that version, which fails as Read does, and at the newest.
   [[nodiscard]] Result<Progress> ProgressAt(VersionNumber version) const;
-  [[nodiscard]] Progress progress() const {
-    return recent_.empty() ? Progress() : recent_.back().progress;
-  }
-  [[nodiscard]] proto::RunHealth health() const { return health_.Report(*tip_.kept); }
+  [[nodiscard]] Progress progress() const { return state_.progress; }
+  [[nodiscard]] proto::RunHealth health() const { return state_.health.Report(*tip().kept); }
   [[nodiscard]] std::vector<Throughput> ClaimsBeside(RegionId region) const {
-    return health_.ClaimsBeside(region);
+    return state_.health.ClaimsBeside(region);
   }
 
   // The versions that restores made, in order.
-  [[nodiscard]] const std::vector<std::uint64_t>& restores() const { return restores_; }
-  [[nodiscard]] const Outage& last_outage() const { return last_outage_; }
+  [[nodiscard]] const std::vector<std::uint64_t>& restores() const { return state_.restores; }
+  [[nodiscard]] const Outage& last_outage() const { return state_.last_outage; }
   [[nodiscard]] RegionStanding standing(RegionId region) const;
+  [[nodiscard]] const data::Positions& positions() const { return state_.positions; }
+  [[nodiscard]] Books books(RegionId region) const;
   [[nodiscard]] Verdict Lookup(const DeltaId& delta) const;
   // The index of the manifest that judged `delta`. Zero if none did.
   [[nodiscard]] Result<LedgerIndex> IndexOf(const DeltaId& delta) const;
 
  private:
-  // Old manifests are read back, and summed up, in blocks of this many.
-  static constexpr std::uint64_t kBlockEntries = 256;
-
   struct Entry {
     std::string manifest;  // Serialized, which takes a fraction of the memory.
     Progress progress;
-  };
-  // The judged deltas of one incarnation.
-  struct Verdicts {
-    std::vector<bool> applied;
-    std::map<std::uint64_t, Verdict> refusals;  // By sequence, but for those that were stale.
-    // Sequences and the indexes that judged them. Each delta is judged within a block's length of
-    // the last of these that is not after it.
-    std::vector<std::pair<std::uint64_t, std::uint64_t>> starts;
+    std::optional<std::uint64_t> version;
+
+    friend HW_FIELDS(Entry, a, b, c);
   };
 
   void Take(const proto::Manifest& manifest, const std::string& bytes, const Digest& digest);
-  [[nodiscard]] const Entry* Recent(LedgerIndex index) const;
+  void TakeModel();
+  [[nodiscard]] const Entry* InMemory(LedgerIndex index) const;
+  [[nodiscard]] bool IsLandmark(std::uint64_t version) const;
+  // How many of the recent entries a snapshot has.
+  [[nodiscard]] std::uint64_t packed_entries() const { return (chapter_entries() + 7) / 8; }
+  void MakeSnapshot();
+  Status TakeSnapshot(const std::string& snapshot);
+  [[nodiscard]] bool IsChapter(std::uint64_t chapter, std::span<const std::string> entries) const;
 
-  LedgerTip tip_;
-  Digest origin_;
-  RunHealth health_;
-  Outage last_outage_;
-  std::vector<std::uint64_t> restores_;
-  std::deque<Digest> attested_;  // By version. Zero where there is none.
-  ManifestSource source_;
+  LedgerState state_;
   std::deque<Entry> recent_;
-  Entry newest_version_;                   // Once it is no longer recent.
-  std::vector<Progress> progress_before_;  // For each block.
-  // The first version of each run of manifests that all make one, and its index.
-  std::map<std::uint64_t, std::uint64_t> version_runs_;
+  // By index, the older entries that every start needs: those of version 0, of restores, of kept
+  // versions and of the newest.
+  std::map<std::uint64_t, Entry> landmarks_;
   std::shared_ptr<const Layout> layout_;
   std::vector<TensorSpec> constants_;
-  std::uint32_t fp32_tensors_ = 0;                                   // The most in any tally.
-  std::map<std::pair<RegionId, std::uint64_t>, Verdicts> verdicts_;  // By region and incarnation.
 
-  mutable std::uint64_t cached_first_ = 0;  // The first index of the block in `cached_`.
+  ManifestSource source_;
+  LedgerSnapshot snapshot_;
+  std::uint64_t filed_chapters_ = 0;  // Those before this are on the shelf, or lacked.
+  std::uint64_t filed_snapshot_ = 0;  // Its index.
+  std::set<std::uint64_t> lacked_;
+
+  mutable std::optional<std::uint64_t> cached_chapter_;
   mutable std::vector<std::string> cached_;
+  mutable std::optional<std::uint64_t> searched_chapter_;
+  mutable std::map<std::uint64_t, Digest> attested_there_;
   mutable std::set<std::uint64_t> unreadable_;
 };
-
-Digest DigestOf(const proto::Manifest& manifest);
 
 }  // namespace headwater

@@ -4,6 +4,8 @@
 
 #include <cstdint>
 
+#include "base/fields.h"
+
 namespace headwater {
 
 class LossWatch {
@@ -34,6 +36,8 @@ class LossWatch {
   std::uint64_t losses_ = 0;
   double high_for_ = 0;  // Steps.
   bool rising_ = false;
+
+  friend HW_FIELDS(LossWatch, a, b, c, d, e, f, g, h);
 };
 
 }  // namespace headwater

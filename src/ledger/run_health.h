@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/fields.h"
 #include "base/ids.h"
 #include "headwater/types.h"
 #include "ledger/loss_watch.h"
@@ -39,16 +40,22 @@ class RunHealth {
     [[nodiscard]] double MainLoss() const;
     // The share of its tokens that is not known to be sound.
     [[nodiscard]] double Doubted() const;
+
+    friend HW_FIELDS(Region, a, b, c, d, e);
   };
   // Versions that the evidence speaks for.
   struct Stretch {
     std::uint64_t first = 0;
     std::uint64_t end = 0;
+
+    friend HW_FIELDS(Stretch, a, b);
   };
   struct Point {
     VersionNumber version = 0;
     std::optional<double> loss;
     double size = 0;
+
+    friend HW_FIELDS(Point, a, b, c);
   };
 
   void TakeVersion(const proto::Manifest& manifest);
@@ -67,6 +74,8 @@ class RunHealth {
   VersionNumber leap_ = 0;  // The last version whose updates were far larger than those before.
   std::vector<Restore> restores_;
   std::vector<Stretch> good_{1};  // The last may still grow.
+
+  friend HW_FIELDS(RunHealth, a, b, c, d, e, f, g, h);
 };
 
 }  // namespace headwater

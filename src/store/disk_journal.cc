@@ -30,7 +30,9 @@ JournalContents ContentsOf(JournalScan scan, DiskTrust trust) {
           .acceptor = trust == DiskTrust::kNone ? "" : std::move(scan.acceptor),
           .fsynced_entries = scan.head.entries,
           .salvaged = std::move(scan.ledger.salvaged),
-          .damage = std::move(scan.damage)};
+          .damage = std::move(scan.damage),
+          .snapshot = std::move(scan.ledger.snapshot),
+          .chapters = std::move(scan.ledger.chapters)};
 }
 
 DiskJournal::DiskJournal(FileSystem& files, Path folder, DiskOwner owner, const Path& runtime_dir)
@@ -93,6 +95,18 @@ void DiskJournal::AppendManifests(std::span<const std::string> manifests) {
   Commit();
 }
 
+Status DiskJournal::SaveChapter(std::uint64_t chapter, std::span<const std::string> entries) {
+  return ledger_.SaveChapter(chapter, entries);
+}
+
+Status DiskJournal::SaveSnapshot(const LedgerSnapshot& snapshot) {
+  HW_TRY(ledger_.SaveSnapshot(snapshot));
+  if (snapshot.index <= head_.entries) return {};
+  head_.entries = snapshot.index;
+  Commit();
+  return {};
+}
+
 void DiskJournal::SaveAcceptor(const std::string& record, bool recovered) {
   acceptor_ = record;
   counting_ = counting_ || recovered;
@@ -122,7 +136,7 @@ JournalDamage DiskJournal::Scrub() {
 }
 
 void DiskJournal::Mend(const LedgerEntries& entries) {
-  Persist([&] { return ledger_.Rewrite(entries); });
+  Persist([&] { return ledger_.Mend(entries); });
 }
 
 bool DiskJournal::HasStamp(std::uint64_t stamp) const {

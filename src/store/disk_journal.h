@@ -32,6 +32,8 @@ class DiskJournal final : public Journal {
   Result<JournalContents> Resume(JournalScan scan);
 
   void AppendManifests(std::span<const std::string> manifests) override;
+  Status SaveChapter(std::uint64_t chapter, std::span<const std::string> entries) override;
+  Status SaveSnapshot(const LedgerSnapshot& snapshot) override;
   void SaveAcceptor(const std::string& record, bool recovered) override;
   void NoteShown(const Version& version) override;
   JournalDamage Scrub() override;

@@ -16,6 +16,8 @@ constexpr std::string_view kSealed = ".sealed";
 constexpr std::string_view kAside = ".aside";
 constexpr std::uint32_t kMaxShards = 1 << 16;
 constexpr std::uint64_t kScrubBytes = std::uint64_t{1} << 20U;
+// To pass over a shard that is no larger would save nothing.
+constexpr std::uint64_t kSmallShardBytes = 4096;
 // A shard's tag is its number.
 constexpr std::uint64_t kIdTag = TagFromTop(1);
 constexpr std::uint64_t kMarkTag = TagFromTop(2);
@@ -97,13 +99,34 @@ Status DiskPayloads::Load(bool only_marked) {
   const auto names = files_.List(folder_);
   if (!names.ok() && names.error().code == ErrorCode::kNotFound) return {};
   HW_TRY(names);
+  std::map<std::string, std::shared_ptr<Payload>> older;
+  if (access_ == Access::kReadWrite) older = SkimOlder(*names);
   for (const std::string_view extension : {kSealed, kPart}) {
     for (const std::string& name : *names) {
-      if (name.ends_with(extension)) HW_TRY(LoadFile(folder_ / name, only_marked));
+      if (name.ends_with(extension)) HW_TRY(LoadFile(folder_ / name, only_marked, older[name]));
     }
   }
   // A sealed name proves that its bytes were fsynced, but the name itself may not have been.
   return access_ == Access::kReadWrite ? files_.SyncFolder(folder_) : Status();
+}
+
+std::map<std::string, std::shared_ptr<DiskPayloads::Payload>> DiskPayloads::SkimOlder(
+    const std::vector<std::string>& names) {
+  std::map<std::string, std::shared_ptr<Payload>> skimmed;
+  std::uint64_t newest = 0;
+  for (const std::string& name : names) {
+    if (!name.ends_with(kSealed)) continue;
+    const auto found = ReadFile(folder_ / name, kSmallShardBytes);
+    if (!found.ok() || !found->payload || !found->payload->sealed) continue;
+    const PayloadId& id = (skimmed[name] = found->payload)->id;
+    if (id.kind == PayloadKind::kCheckpoint) newest = std::max(newest, id.version);
+  }
+  std::erase_if(skimmed, [newest](const auto& each) {
+    const PayloadId& id = each.second->id;
+    return newest == 0 ||
+           std::pair(id.version, id.kind) >= std::pair(newest, PayloadKind::kCheckpoint);
+  });
+  return skimmed;
 }
 
 Status DiskPayloads::Clear() {
@@ -125,14 +148,14 @@ Status DiskPayloads::RemoveAll(std::initializer_list<std::string_view> extension
   return {};
 }
 
-Result<DiskPayloads::FoundFile> DiskPayloads::ReadFile(const Path& path) {
+Result<DiskPayloads::FoundFile> DiskPayloads::ReadFile(const Path& path, std::uint64_t most_bytes) {
   auto reader = RecordReader::Open(files_, path, PayloadFileKind(path));
   HW_TRY(reader);
   const bool named_sealed = path.extension() == kSealed;
   Records label;
   std::map<std::uint64_t, Place> places;
   std::size_t label_records = 0;
-  while (std::optional<Record> record = reader->Next()) {
+  while (std::optional<Record> record = reader->Next(most_bytes)) {
     const RecordHeader& header = record->header;
     if (header.tag < kMaxShards) {
       places[header.tag] = {record->offset + sizeof(header), header.bytes, header.digest,
@@ -162,8 +185,9 @@ Result<DiskPayloads::FoundFile> DiskPayloads::ReadFile(const Path& path) {
   return FoundFile{payload, reader->unread()};
 }
 
-Status DiskPayloads::LoadFile(const Path& path, bool only_marked) {
-  const auto found = ReadFile(path);
+Status DiskPayloads::LoadFile(const Path& path, bool only_marked,
+                              const std::shared_ptr<Payload>& skimmed) {
+  const Result<FoundFile> found = skimmed ? FoundFile{skimmed} : ReadFile(path);
   HW_TRY(found);
   const auto& [payload, unread] = *found;
   const bool named_sealed = path.extension() == kSealed;

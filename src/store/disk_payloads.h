@@ -29,7 +29,9 @@ class DiskPayloads final : public PayloadStore {
   // `mark` names the run.
   DiskPayloads(FileSystem& files, Path folder, const Digest& mark, Access access);
 
-  // Checks every file. With `only_marked`, it sets aside those that don't name this run.
+  // Checks every file, if it is only for reading. A hub's start checks the newest checkpoint and
+  // what follows it, and leaves the shards of older files to Get and Scrub. With `only_marked`, it
+  // sets aside those that don't name this run.
   Status Load(bool only_marked);
   // Checks one sealed file, in place of Load.
   Status LoadSealed(const Digest& name) { return LoadFile(PathOf(name, true), false); }
@@ -56,8 +58,13 @@ class DiskPayloads final : public PayloadStore {
     Status unread;                     // A read that failed.
   };
 
-  Result<FoundFile> ReadFile(const Path& path);
-  Status LoadFile(const Path& path, bool only_marked);
+  // It leaves shards of over `most_bytes` unchecked.
+  Result<FoundFile> ReadFile(const Path& path, std::uint64_t most_bytes = UINT64_MAX);
+  // It reads the file, unless that was `skimmed`.
+  Status LoadFile(const Path& path, bool only_marked,
+                  const std::shared_ptr<Payload>& skimmed = nullptr);
+  // By name, the files before the newest checkpoint whose headers are all sound.
+  std::map<std::string, std::shared_ptr<Payload>> SkimOlder(const std::vector<std::string>& names);
   void NoteSize(const Payload& payload);
   Status MoveAside(const Path& path);
   Status RemoveAll(std::initializer_list<std::string_view> extensions);

@@ -41,13 +41,14 @@ void NameLedgerDamage(JournalScan& scan) {
   if (ledger.damaged_start || (!ledger.exists && scan.head.standing != DiskStanding::kUntrusted)) {
     scan.damage.push_back(fmt::format("{} is missing, or its start is damaged", kLedgerFile));
   }
+  if (ledger.lost_snapshot)
+    scan.damage.push_back(fmt::format("the snapshot in {} is damaged", kLedgerFile));
   const std::uint64_t entries =
       std::max(scan.head.entries, ledger.salvaged.empty() ? 0 : ledger.salvaged.rbegin()->first);
-  const std::uint64_t good = ledger.manifests.size() + ledger.salvaged.size();
+  const std::uint64_t good = ledger.size() + ledger.salvaged.size();
   if (good >= entries) return;
   scan.damage.push_back(fmt::format("{} has lost {} of its {} entries, from entry {} on",
-                                    kLedgerFile, entries - good, entries,
-                                    ledger.manifests.size() + 1));
+                                    kLedgerFile, entries - good, entries, ledger.size() + 1));
 }
 
 // Keeps a runtime folder that outlives a reboot, against advice, from vouching for a disk.
@@ -69,21 +70,21 @@ Result<std::optional<DiskOwner>> ReadOwner(FileSystem& files, const Path& folder
   return scan.owner;
 }
 
-Result<JournalScan> ScanJournal(FileSystem& files, const Path& folder) {
+Result<JournalScan> ScanJournal(FileSystem& files, const Path& folder, ScanFrom from) {
   JournalScan scan;
   const Result<bool> has_head = ScanAcceptor(files, folder, scan);
   HW_TRY(has_head);
-  auto ledger = ScanLedger(files, folder);
+  auto ledger = ScanLedger(files, folder, from, *has_head ? scan.head.entries : UINT64_MAX);
   HW_TRY(ledger);
   scan.ledger = *std::move(ledger);
   if (!scan.owner) scan.owner = scan.ledger.owner;
   if (!*has_head && scan.unread.ok()) scan.unread = scan.ledger.unread;
   // The ledger file is made first, so an empty one alone is a start that was cut short.
-  if (!*has_head && scan.damage.empty() && !scan.ledger.offsets.empty()) {
+  if (!*has_head && scan.damage.empty() && scan.ledger.has_entries) {
     scan.damage.push_back(fmt::format("{} is missing", kAcceptorFile));
   }
   // A write that never returned may have left gaps, which cost nothing that was fsynced.
-  if (*has_head && scan.ledger.manifests.size() >= scan.head.entries) {
+  if (*has_head && scan.ledger.size() >= scan.head.entries) {
     scan.ledger.salvaged.clear();
   }
   NameLedgerDamage(scan);

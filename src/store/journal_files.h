@@ -46,7 +46,8 @@ struct JournalScan {
 };
 
 // Changes nothing on the disk.
-Result<JournalScan> ScanJournal(FileSystem& files, const Path& folder);
+Result<JournalScan> ScanJournal(FileSystem& files, const Path& folder,
+                                ScanFrom from = ScanFrom::kFirstEntry);
 // That of a folder's acceptor file, without reading the ledger.
 Result<std::optional<DiskOwner>> ReadOwner(FileSystem& files, const Path& folder);
 

@@ -1,4 +1,5 @@
-// The file of chosen manifests. Damage costs it only the entries that were hit.
+// The chosen manifests on a disk: a file with a snapshot and the entries after it, and the chapters
+// before that. Damage costs them only the entries that were hit.
 #pragma once
 
 #include <optional>
@@ -6,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "store/chapter_files.h"
 #include "store/disk_owner.h"
 #include "store/storage.h"
 
@@ -18,17 +20,29 @@ struct LedgerScan {
   std::optional<DiskOwner> owner;
   bool damaged_start = false;          // In the preamble or the owner.
   bool damaged_entries = false;        // Before the last good one.
-  std::vector<std::string> manifests;  // From the first, up to any that is lost.
+  std::vector<std::string> manifests;  // From the snapshot on, up to any that is lost.
   LedgerEntries salvaged;              // The good ones after that.
   std::vector<std::uint64_t> offsets;  // Where each block of entries begins.
   std::uint64_t end = 0;               // Where the last good record ends.
   Status unread;                       // A read that failed.
+  LedgerSnapshot snapshot;
+  bool lost_snapshot = false;
+  std::set<std::uint64_t>
+      chapters;              // Those before the snapshot that have a file, and whole later ones.
+  bool has_entries = false;  // Of any index.
+
+  [[nodiscard]] std::uint64_t size() const { return snapshot.index + manifests.size(); }
 };
 
-// Changes nothing on the disk.
-Result<LedgerScan> ScanLedger(FileSystem& files, const Path& folder);
+enum class ScanFrom { kFirstEntry, kSnapshot };
 
-class LedgerFile {
+// Changes nothing on the disk. Chapters beyond `fsynced` entries are left from another life of the
+// folder.
+Result<LedgerScan> ScanLedger(FileSystem& files, const Path& folder,
+                              ScanFrom from = ScanFrom::kFirstEntry,
+                              std::uint64_t fsynced = UINT64_MAX);
+
+class LedgerFile final : public LedgerShelf {
  public:
   LedgerFile(FileSystem& files, const Path& folder, DiskOwner owner);
 
@@ -41,10 +55,14 @@ class LedgerFile {
   Status Rewrite(const LedgerEntries& more);
   // Durable on success. After a failure, call it again with the same manifests.
   Status Append(std::span<const std::string> manifests);
+  Status SaveChapter(std::uint64_t chapter, std::span<const std::string> entries) override;
+  Status SaveSnapshot(const LedgerSnapshot& snapshot) override;
+  // As Rewrite. A chapter that is then whole gets a new file.
+  Status Mend(const LedgerEntries& entries);
 
   // An entry that is damaged comes back empty.
   std::vector<std::string> Read(std::uint64_t first_index, std::uint64_t count);
-  // Checks the next block of entries on the disk itself.
+  // Checks the next chapter on the disk itself.
   JournalDamage Scrub();
 
   // How many entries it has had with no gap.
@@ -53,12 +71,20 @@ class LedgerFile {
   [[nodiscard]] bool appendable() const { return appendable_; }
 
  private:
+  [[nodiscard]] Bytes Start() const;
+  [[nodiscard]] bool IsShelved(std::uint64_t index) const;
+  // Whether these entries and the chapters leave no gap up to `last`.
+  [[nodiscard]] bool Covers(const LedgerEntries& entries, std::uint64_t last) const;
   void Note(std::uint64_t index, std::uint64_t offset);
   std::vector<std::string> Regain(RecordReader& reader) const;
 
   FileSystem& files_;
   Path path_;
   DiskOwner owner_;
+  ChapterFiles chapters_;
+  LedgerSnapshot snapshot_;
+  // Chapters whose files were lately seen whole. Only their entries may leave this file.
+  std::set<std::uint64_t> whole_;
   RecordReader reader_;
   std::vector<std::uint64_t> offsets_;
   std::uint64_t size_ = 0;
@@ -68,7 +94,7 @@ class LedgerFile {
   bool unread_ = false;        // Whether a read failed then.
   LedgerEntries waiting_;      // Good copies that are not yet in the file.
   bool appendable_ = false;
-  std::uint64_t scrub_block_ = 0;
+  std::uint64_t scrub_chapter_ = 0;
 };
 
 }  // namespace headwater

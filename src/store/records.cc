@@ -93,15 +93,17 @@ std::uint64_t RecordReader::FindHeader() {
 
 // A header that has strayed here may claim good records as its body, so the search for the next
 // one never trusts the length of a bad record.
-std::optional<Record> RecordReader::Next() {
+std::optional<Record> RecordReader::Next(std::uint64_t most_bytes) {
   for (; offset_ < size_; offset_ = FindHeader()) {
     Record record{.offset = offset_};
     const std::uint64_t body_offset = offset_ + sizeof(RecordHeader);
     if (body_offset <= size_ &&
         Read(offset_, std::as_writable_bytes(std::span(&record.header, 1))) &&
         Fits(record.header, offset_)) {
-      record.body.resize(record.header.bytes);
-      if (Read(body_offset, record.body) && DigestOf(record.body) == record.header.digest) {
+      const bool skipped = record.header.bytes > most_bytes;
+      if (!skipped) record.body.resize(record.header.bytes);
+      if (skipped ||
+          (Read(body_offset, record.body) && DigestOf(record.body) == record.header.digest)) {
         offset_ = body_offset + record.header.bytes;
         return record;
       }

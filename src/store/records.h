@@ -81,8 +81,8 @@ class RecordReader {
   static Result<RecordReader> Open(FileSystem& files, const Path& path, const FileKind& kind,
                                    Cache cache = Cache::kUse);
 
-  // Gives nothing at the end.
-  std::optional<Record> Next();
+  // Gives nothing at the end. A body of over `most_bytes` is left unread and unchecked.
+  std::optional<Record> Next(std::uint64_t most_bytes = UINT64_MAX);
   Records Rest();
   // Whether it has passed over any bytes since this was last asked.
   bool TakeDamage() { return std::exchange(damaged_, false); }

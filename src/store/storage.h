@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -18,6 +19,27 @@ namespace headwater {
 // Serialized manifests, by index.
 using LedgerEntries = std::map<std::uint64_t, std::string>;
 
+// The ledger is stored, checked and copied in chapters of so many entries, numbered from 0.
+inline constexpr std::uint64_t kChapterEntries = 1024;
+// A snapshot of another form is ignored, and made again from the entries.
+inline constexpr std::uint32_t kSnapshotForm = 1;
+
+// All that follows from the entries up to `index`, which ends a chapter.
+struct LedgerSnapshot {
+  std::uint64_t index = 0;  // Zero if there is none.
+  std::string bytes;
+};
+
+// Where a ledger puts what a start need not read. Each call is durable if it succeeds.
+class LedgerShelf {
+ public:
+  virtual ~LedgerShelf() = default;
+
+  virtual Status SaveChapter(std::uint64_t chapter, std::span<const std::string> entries) = 0;
+  // If it is beyond the stored entries, the next one to be appended follows the snapshot.
+  virtual Status SaveSnapshot(const LedgerSnapshot& snapshot) = 0;
+};
+
 // What a scrub of a Journal found.
 struct JournalDamage {
   std::vector<std::uint64_t> entries;  // Of the ledger. Each needs a good copy.
@@ -28,10 +50,8 @@ struct JournalDamage {
 
 // The small records of agreement. A write returns only once it is durable. If the disk is full or
 // failing it keeps trying, so that the hub pauses rather than makes a false promise.
-class Journal {
+class Journal : public LedgerShelf {
  public:
-  virtual ~Journal() = default;
-
   virtual void AppendManifests(std::span<const std::string> manifests) = 0;
   // Replaces the acceptor's record. `recovered` says that the disk holds all that its hub has
   // promised. From the first such call on, the disk no longer counts as empty, and each call also
@@ -62,15 +82,18 @@ using ManifestSource =
 // What a Journal held at the start, fsynced again.
 struct JournalContents {
   DiskTrust trust = DiskTrust::kNone;
-  std::vector<std::string> manifests;  // The longest valid prefix.
+  std::vector<std::string> manifests;  // From the snapshot on, up to any that is lost.
   std::string acceptor;                // Empty if there is none.
   ManifestSource read_back;            // Covers later manifests too. May be empty.
-  // With damage, the ledger has been longer than that prefix, and may have good entries after it.
+  // With damage, the ledger has been longer than that, and may have good entries further on.
   std::uint64_t fsynced_entries = 0;
   LedgerEntries salvaged;
   std::vector<std::string> damage;  // A sentence for each file that failed its checks.
   std::optional<Version> shown;     // The last that was noted, if the disk is current.
   bool old_copy = false;            // A machine's memory has a longer ledger for this disk.
+  LedgerSnapshot snapshot;
+  std::set<std::uint64_t> chapters;  // On the shelf. Those before the snapshot are unchecked.
+  std::uint64_t chapter_entries = kChapterEntries;
 };
 
 enum class PayloadKind : std::uint8_t {

@@ -19,7 +19,7 @@ Result<DiskOwner> CheckOwner(const Path& folder, const JournalScan& scan, const 
   HW_TRY(CheckPlace(folder, found, owner));
   HW_TRY(CheckPlace(folder / kLedgerFile, scan.ledger.owner.value_or(owner), owner));
   // An empty disk that was served with a wrong file has promised nothing by it.
-  const bool unused = scan.head.standing == DiskStanding::kUntrusted && scan.ledger.offsets.empty();
+  const bool unused = scan.head.standing == DiskStanding::kUntrusted && !scan.ledger.has_entries;
   if (unused) return owner;
   if (found.origin.authority == Digest()) found.origin.authority = owner.origin.authority;
   if (found.SameVoters(owner)) return found;
@@ -36,7 +36,7 @@ Result<ClaimedFolder> ClaimFolder(FileSystem& files, const Path& folder, const D
   HW_TRY(MakeFolders(files, folder));
   auto lock = files.Lock(folder, /*shared=*/false);
   HW_TRY(lock);
-  auto scan = ScanJournal(files, folder);
+  auto scan = ScanJournal(files, folder, ScanFrom::kSnapshot);
   HW_TRY(scan);
   HW_TRY(scan->unread);
   auto recorded = CheckOwner(folder, *scan, owner);
@@ -64,7 +64,7 @@ Status Store::Format(const Path& data_dir, const DiskOwner& owner, FileSystem& f
   // A hub that was served before it was formatted has left files, but nothing of a run. A worker
   // has no ledger, so there its payloads tell.
   const JournalScan& scan = claimed->scan;
-  if (scan.head.standing != DiskStanding::kUntrusted || !scan.ledger.offsets.empty() ||
+  if (scan.head.standing != DiskStanding::kUntrusted || scan.ledger.has_entries ||
       !scan.damage.empty() || (owner.stripe != 0 && !payloads->empty())) {
     return Error{ErrorCode::kRefused,
                  fmt::format("{} already holds a run named {:?}; use `headwater serve` to go on "

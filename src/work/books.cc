@@ -1,6 +1,8 @@
 #include "work/books.h"
 
 #include <cmath>
+#include <set>
+#include <span>
 
 #include "base/convert.h"
 
@@ -10,13 +12,7 @@ namespace {
 // Of a session's older rows, only which updates were applied is kept. A site has read its receipts
 // before it offers again, so it seldom asks about those.
 constexpr std::size_t kRecentDeltas = 8;
-
-proto::Judged MakeJudged(const DeltaId& delta, Verdict verdict) {
-  proto::Judged judged;
-  *judged.mutable_delta() = ToProto(delta);
-  judged.set_verdict(static_cast<std::uint32_t>(verdict));
-  return judged;
-}
+constexpr std::uint64_t kRecentCutbacks = 256;
 
 // The median site's size stands in for the site's own.
 Precedent PrecedentOf(const TallyReader::Row& row, const proto::Tally& tally) {
@@ -45,22 +41,13 @@ void Account::Add(const TallyReader::Row& row, bool applied) {
   newest_applied_update = row.last_update;
 }
 
-void Books::Follow(const proto::Manifest& manifest, std::uint32_t region) {
-  for (const proto::Judgement& judgement : manifest.judgements()) {
-    if (judgement.delta().region() == region) Take(judgement);
-  }
-  for (const proto::Grant& grant : manifest.grants()) {
-    if (grant.region() == region) Open(grant.incarnation());
-  }
-}
-
 std::vector<TallyReader::Row> Books::Take(const proto::Judgement& judgement) {
   const DeltaId delta = FromProto(judgement.delta());
   judged_[delta.incarnation] = delta.sequence;
-  if (!judgement.applied() || judgement.has_cutback()) {
-    proto::Judged& judged = unusual_[delta] = MakeJudged(delta, VerdictOf(judgement));
-    *judged.mutable_cutback() = judgement.cutback();
-  }
+  if (VerdictOn(delta) != VerdictOf(judgement)) turns_[delta] = VerdictOf(judgement);
+  if (judgement.has_cutback()) cutbacks_[delta] = judgement.cutback();
+  if (delta.sequence % kRecentCutbacks == 0 && delta.sequence > 0)
+    ForgetCutbacks({delta.region, delta.incarnation, delta.sequence - kRecentCutbacks});
   std::vector<TallyReader::Row> rows = reader_.Read(judgement);
   sites_.resize(names().size());
   for (const TallyReader::Row& row : rows) {
@@ -79,9 +66,7 @@ void Books::Condense(std::vector<Updates>& rows) const {
   if (rows.size() <= kRecentDeltas) return;
   const auto row = rows.end() - kRecentDeltas - 1;
   if (!row->delta) return;
-  const auto unusual = unusual_.find(*std::exchange(row->delta, std::nullopt));
-  if (unusual != unusual_.end() &&
-      static_cast<Verdict>(unusual->second.verdict()) != Verdict::kApplied) {
+  if (VerdictOn(*std::exchange(row->delta, std::nullopt)) != Verdict::kApplied) {
     rows.erase(row);
   } else if (row != rows.begin() && std::prev(row)->last + 1 == row->first) {
     std::prev(row)->last = row->last;
@@ -89,14 +74,36 @@ void Books::Condense(std::vector<Updates>& rows) const {
   }
 }
 
-std::optional<proto::Judged> Books::Lookup(const DeltaId& delta) const {
-  if (const auto unusual = unusual_.find(delta); unusual != unusual_.end()) return unusual->second;
-  const auto judged = judged_.find(delta.incarnation);
-  if (judged != judged_.end() && delta.sequence <= judged->second) {
-    return MakeJudged(delta, Verdict::kApplied);
+void Books::ForgetCutbacks(const DeltaId& before) {
+  std::set<DeltaId> awaited;
+  for (const Site& site : sites_) {
+    for (const auto& [session, rows] : site.sessions) {
+      for (const Updates& row : std::span(rows).last(std::min(rows.size(), kRecentDeltas))) {
+        if (row.delta) awaited.insert(*row.delta);
+      }
+    }
   }
-  if (delta.incarnation < incarnation_) return MakeJudged(delta, Verdict::kRefusedClosed);
-  return std::nullopt;
+  std::erase_if(cutbacks_, [&](const auto& each) {
+    return each.first < before && !awaited.contains(each.first);
+  });
+}
+
+Verdict Books::VerdictOn(const DeltaId& delta) const {
+  const auto judged = judged_.find(delta.incarnation);
+  if (judged == judged_.end() || delta.sequence == 0 || delta.sequence > judged->second)
+    return delta.incarnation < incarnation_ ? Verdict::kRefusedClosed : Verdict::kPending;
+  const auto after = turns_.upper_bound(delta);
+  return after == turns_.begin() ? Verdict::kApplied : std::prev(after)->second;
+}
+
+std::optional<proto::Judged> Books::Lookup(const DeltaId& delta) const {
+  const Verdict verdict = VerdictOn(delta);
+  if (verdict == Verdict::kPending) return std::nullopt;
+  proto::Judged judged;
+  *judged.mutable_delta() = ToProto(delta);
+  judged.set_verdict(static_cast<std::uint32_t>(verdict));
+  if (cutbacks_.contains(delta)) *judged.mutable_cutback() = cutbacks_.at(delta);
+  return judged;
 }
 
 Account Books::AccountOf(const std::string& site) const {

@@ -33,11 +33,10 @@ class Books {
  public:
   // In the ledger's order. Returns the delta's rows.
   std::vector<TallyReader::Row> Take(const proto::Judgement& judgement);
-  // All that the manifest says of `region`.
-  void Follow(const proto::Manifest& manifest, std::uint32_t region);
   void Open(std::uint64_t incarnation) { incarnation_ = incarnation; }
 
-  // Empty while it is pending.
+  [[nodiscard]] Verdict VerdictOn(const DeltaId& delta) const;
+  // Empty while it is pending. It has the cutback of any delta that a site may yet ask about.
   [[nodiscard]] std::optional<proto::Judged> Lookup(const DeltaId& delta) const;
   // It has every applied update of these sessions, from the given ones on.
   [[nodiscard]] proto::Past PastOf(const std::string& site, const proto::Unanswered& asked) const;
@@ -55,20 +54,28 @@ class Books {
     std::uint64_t first = 0;
     std::uint64_t last = 0;
     std::optional<DeltaId> delta;  // Without one, they were applied.
+
+    friend HW_FIELDS(Updates, a, b, c);
   };
   struct Site {
     Account account;
     std::deque<Precedent> precedents;
     std::map<std::uint64_t, std::vector<Updates>> sessions;  // Oldest first.
+
+    friend HW_FIELDS(Site, a, b, c);
   };
 
   void Condense(std::vector<Updates>& rows) const;
+  void ForgetCutbacks(const DeltaId& before);
 
   TallyReader reader_;
   std::vector<Site> sites_;
   std::uint64_t incarnation_ = 0;                  // The open one.
   std::map<std::uint64_t, std::uint64_t> judged_;  // The last sequence of each incarnation.
-  std::map<DeltaId, proto::Judged> unusual_;       // All but those applied in full.
+  std::map<DeltaId, Verdict> turns_;  // The deltas whose verdict differs from the one before.
+  std::map<DeltaId, proto::Cutback> cutbacks_;
+
+  friend HW_FIELDS(Books, a, b, c, d, e, f);
 };
 
 }  // namespace headwater

@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/fields.h"
 #include "proto/manifest.pb.h"
 
 namespace headwater {
@@ -84,6 +85,8 @@ class TallyReader {
   std::map<std::string, std::size_t> sites_;
   std::uint64_t incarnation_ = 0;
   std::vector<Row> launches_;  // The last row of each.
+
+  friend HW_FIELDS(TallyReader, a, b, c, d);
 };
 
 }  // namespace headwater

@@ -35,6 +35,11 @@ class ScriptedCluster {
       Note("fsyncs its record");
       Wait(2);
     }
+    Status SaveChapter(std::uint64_t /*chapter*/,
+                       std::span<const std::string> /*entries*/) override {
+      return {};
+    }
+    Status SaveSnapshot(const LedgerSnapshot& /*snapshot*/) override { return {}; }
     void NoteShown(const Version& /*version*/) override {}
     JournalDamage Scrub() override {
       return {.entries = std::exchange(rotten, {}), .regained = std::exchange(regained, {})};

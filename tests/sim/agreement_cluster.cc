@@ -16,8 +16,8 @@ void Store(Disk& disk, const PayloadId& id) {
 // The payloads of a ledger's versions.
 class PayloadChain {
  public:
-  void Follow(const Ledger& ledger) {
-    while (ledger.version() >= names_.size()) {
+  void Follow(const Ledger& ledger, std::uint64_t versions) {
+    while (names_.size() < versions) {
       names_.push_back(FromProto(ledger.at(ledger.IndexOf(names_.size())).payload().name()));
     }
   }
@@ -38,8 +38,8 @@ class BareHub : public Process, private AgreementHost {
         journal_(world, host),
         agreement_({self_, world.regions(), world.quorum().replicas(), world.random().Next(),
                     world.MachineOf(host)},
-                   disk().Contents(), journal_, *this, world.now()) {
-    chain_.Follow(agreement_.ledger());
+                   journal_.Contents(), journal_, *this, world.now()) {
+    FollowLedger();
   }
 
   void OnTick() override {
@@ -63,6 +63,13 @@ class BareHub : public Process, private AgreementHost {
 
  private:
   Disk& disk() { return world_.machine(host_).disk; }
+
+  // Its own ledger may lack the older entries.
+  void FollowLedger() {
+    const std::uint64_t versions = agreement_.ledger().tip().versions;
+    chain_.Follow(checker_.chosen(), std::min(versions, checker_.chosen().tip().versions));
+    chain_.Follow(agreement_.ledger(), versions);
+  }
 
   void Send(RegionId to, const proto::AgreementMessage& message) override {
     if (world_.tracing()) {
@@ -109,8 +116,8 @@ class BareHub : public Process, private AgreementHost {
   }
 
   void OnChosen(const proto::Manifest& manifest) override {
-    chain_.Follow(agreement_.ledger());
     if (world_.alive(host_)) checker_.Learn(agreement_.ledger());
+    FollowLedger();
     if (!manifest.has_payload()) return;
     std::erase_if(disk().stripes[0], [&](const auto& entry) {
       const PayloadId& id = entry.second.id;
@@ -187,7 +194,7 @@ class AgreementCluster : public Cluster {
 
  private:
   bool Rebuilds(const Disk& disk) {
-    chain_.Follow(checker_.chosen());
+    chain_.Follow(checker_.chosen(), checker_.chosen().tip().versions);
     return std::ranges::all_of(chain_.names(),
                                [&](const Digest& name) { return disk.HoldsSealed(name); });
   }

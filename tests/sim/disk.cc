@@ -18,13 +18,23 @@ StoredPayload Disk::Payload::Check() {
 JournalContents Disk::Contents() const {
   JournalContents contents = journal;
   if (contents.trust != DiskTrust::kCurrent) contents.shown.reset();
-  if (flipped_entries.empty()) return contents;
-  contents.fsynced_entries = journal.manifests.size();
-  contents.manifests.resize(*flipped_entries.begin() - 1);
-  for (std::uint64_t index = *flipped_entries.begin(); index <= journal.manifests.size(); ++index) {
-    if (!flipped_entries.contains(index)) contents.salvaged[index] = journal.manifests[index - 1];
+  contents.manifests.clear();
+  for (std::uint64_t index = journal.snapshot.index + 1; index <= journal.manifests.size();
+       ++index) {
+    if (!HasEntry(index)) {
+      contents.fsynced_entries = journal.manifests.size();
+    } else if (contents.fsynced_entries == 0) {
+      contents.manifests.push_back(journal.manifests[index - 1]);
+    } else {
+      contents.salvaged[index] = journal.manifests[index - 1];
+    }
   }
   return contents;
+}
+
+bool Disk::HasEntry(std::uint64_t index) const {
+  return index <= journal.manifests.size() && !journal.manifests[index - 1].empty() &&
+         !flipped_entries.contains(index);
 }
 
 void Disk::SaveAcceptor(const std::string& record, bool recovered) {

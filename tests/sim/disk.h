@@ -34,12 +34,14 @@ struct Disk {
 
   using Payloads = std::map<Digest, Payload>;
 
+  // Its manifests begin with the first. Those that a snapshot skipped are empty.
   JournalContents journal{.trust = DiskTrust::kFormatted};
   std::set<std::uint64_t> flipped_entries;  // Of the ledger.
   std::array<Payloads, kMostStripes> stripes;
 
   // What the next start will be told.
   [[nodiscard]] JournalContents Contents() const;
+  [[nodiscard]] bool HasEntry(std::uint64_t index) const;
   void SaveAcceptor(const std::string& record, bool recovered);
   // Drops what was not fsynced, and the counter that proves the disk current.
   void LosePower(StripeId stripe);

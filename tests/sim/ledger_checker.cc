@@ -6,6 +6,7 @@ namespace headwater::sim {
 
 LedgerChecker::LedgerChecker(World& world, Rebuilds rebuilds)
     : world_(world), rebuilds_(std::move(rebuilds)), seen_(world.hosts()), shown_(world.regions()) {
+  chosen_ = Ledger(world.chapter_entries());
   world.set_on_death(std::bind_front(&LedgerChecker::OnDeath, this));
 }
 
@@ -21,6 +22,7 @@ void LedgerChecker::Take(const proto::Manifest& manifest) {
   World::Require(chosen_.Admits(manifest).ok(), "two ledgers have forked");
   chosen_.Append(manifest);
   heads_.push_back(chosen_.head());
+  snapshots_.try_emplace(chosen_.snapshot().index, chosen_.snapshot().bytes);
   durable_at_ = {};
 }
 
@@ -43,12 +45,18 @@ void LedgerChecker::Check(HostId host) {
   const Agreement& agreement = machine.process->agreement();
   const std::uint64_t size = agreement.ledger().size();
   Learn(agreement.ledger());
-  World::Require(machine.disk.journal.manifests.size() == size ||
-                     machine.disk.flipped_entries.contains(size + 1),
-                 "a ledger differs from its journal");
+  World::Require(
+      machine.disk.journal.manifests.size() == size ||
+          (machine.disk.journal.manifests.size() > size && !machine.disk.HasEntry(size + 1)),
+      "a ledger differs from its journal");
 
   Seen& seen = seen_[host];
-  if (size > seen.size) world_.Trace(host, "ledger " + std::to_string(size));
+  if (size > seen.size) {
+    world_.Trace(host, "ledger " + std::to_string(size));
+    const LedgerSnapshot& snapshot = agreement.ledger().snapshot();
+    World::Require(snapshot.bytes == snapshots_[snapshot.index],
+                   "a hub's snapshot differs from that of a full replay");
+  }
   World::Require(agreement.ballot() >= seen.ballot, "a hub's ballot fell");
   seen.size = size;
   seen.ballot = agreement.ballot();
@@ -93,8 +101,10 @@ bool LedgerChecker::AnyHeadKeeps(RegionId region) const {
   });
 }
 
+// And all before it: a snapshot doesn't stand in for those.
 bool LedgerChecker::HasNewestManifest(const Disk& disk) const {
   const std::size_t size = disk.journal.manifests.size();
+  if (std::ranges::count(disk.journal.manifests, "") > 0) return false;
   if (size >= chosen_.size()) return true;
   proto::AcceptorRecord record;
   return size + 1 == chosen_.size() && record.ParseFromString(disk.journal.acceptor) &&

@@ -46,6 +46,7 @@ class LedgerChecker {
   World& world_;
   Rebuilds rebuilds_;
   Ledger chosen_;
+  std::map<std::uint64_t, std::string> snapshots_;
   std::vector<Digest> heads_ = {Digest{}};  // Of the ledger at each size.
   std::vector<Seen> seen_;                  // Of each host's present life.
   std::vector<std::uint64_t> shown_;  // The longest ledger that any recovered life of a region had.

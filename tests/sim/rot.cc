@@ -20,14 +20,13 @@ void RotEntry(World& world, RegionId region) {
   const std::uint64_t size = disk.journal.manifests.size();
   if (size == 0) return;
   const std::uint64_t index = random.Chance(0.3) ? size : 1 + random.Below(size);
-  if (!AnotherReplica(world, region, [index](const Machine& other) {
-        return other.disk.journal.manifests.size() >= index &&
-               !other.disk.flipped_entries.contains(index);
-      })) {
+  if (!AnotherReplica(world, region,
+                      [index](const Machine& other) { return other.disk.HasEntry(index); })) {
     return;
   }
   world.Trace(region, "== ledger entry " + std::to_string(index) + " rots");
   disk.flipped_entries.insert(index);
+  if (index % 3 == 0) disk.journal.snapshot = {};
 }
 
 // A copy counts only at a hub that knows the version, since any other may drop it.

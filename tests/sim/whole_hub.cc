@@ -1,5 +1,6 @@
 #include "sim/whole_hub.h"
 
+#include "global/head/bulk_message.h"
 #include "sim/wire.h"
 
 namespace headwater::sim {
@@ -22,8 +23,7 @@ WholeHub::WholeHub(World& world, ModelChecker& checker, const ClusterConfig& con
   }
   head_ = std::make_unique<Head>(
       config,
-      HeadOptions{self, world.random().Next() | 1U, world.machine(host).disk.Contents(),
-                  world.MachineOf(host)},
+      HeadOptions{self, world.random().Next() | 1U, journal_.Contents(), world.MachineOf(host)},
       HeadPorts{members_.front().wan, log_, now, journal_, *region_,
                 std::bind_front(&WholeHub::SendOrders, this)});
 }
@@ -51,6 +51,7 @@ void WholeHub::OnMessage(StripeId stripe, RegionId from, const std::string& mess
 }
 
 void WholeHub::OnParcel(StripeId stripe, RegionId from, const Parcel& parcel) {
+  if (IsBulkMessage(parcel.header)) return OnMessage(stripe, from, TextOf(*parcel.body));
   members_[stripe].stripe->OnParcel(from, parcel.header, parcel.body);
   Settle(stripe);
 }

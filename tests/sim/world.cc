@@ -37,6 +37,7 @@ constexpr auto kLater = [](const auto& left, const auto& right) {
 
 World::World(std::uint64_t seed, Shape shape, bool trace)
     : random_(seed),
+      chapter_entries_(2U << (seed % 4)),
       trace_(trace),
       uneven_(shape.uneven),
       stripes_(shape.striped ? random_.OneOf<std::uint32_t>({2, 3, kMostStripes}) : 1),
@@ -176,7 +177,39 @@ void World::Require(bool condition, const char* what) {
 }
 
 SimJournal::SimJournal(World& world, HostId host)
-    : world_(world), host_(host), size_(world.machine(host).disk.Contents().manifests.size()) {}
+    : world_(world), host_(host), size_(Contents().snapshot.index + Contents().manifests.size()) {}
+
+JournalContents SimJournal::Contents() const {
+  const Disk& disk = world_.machine(host_).disk;
+  JournalContents contents = disk.Contents();
+  contents.chapter_entries = world_.chapter_entries();
+  contents.read_back = [&disk](std::uint64_t first, std::uint64_t count) {
+    std::vector<std::string> entries(count);
+    for (std::uint64_t at = 0; at < count; ++at) {
+      if (disk.HasEntry(first + at)) entries[at] = disk.journal.manifests[first + at - 1];
+    }
+    return entries;
+  };
+  return contents;
+}
+
+Status SimJournal::SaveChapter(std::uint64_t chapter, std::span<const std::string> entries) {
+  LedgerEntries numbered;
+  std::uint64_t index = chapter * entries.size();
+  for (const std::string& entry : entries) numbered[++index] = entry;
+  Mend(numbered);
+  world_.machine(host_).disk.journal.chapters.insert(chapter);
+  return {};
+}
+
+Status SimJournal::SaveSnapshot(const LedgerSnapshot& snapshot) {
+  world_.Effect(host_);
+  JournalContents& journal = world_.machine(host_).disk.journal;
+  journal.snapshot = snapshot;
+  size_ = std::max(size_, snapshot.index);
+  if (journal.manifests.size() < size_) journal.manifests.resize(size_);
+  return {};
+}
 
 void SimJournal::AppendManifests(std::span<const std::string> manifests) {
   LedgerEntries entries;
@@ -198,7 +231,8 @@ void SimJournal::Mend(const LedgerEntries& entries) {
   world_.Effect(host_);
   Disk& disk = world_.machine(host_).disk;
   for (const auto& [index, manifest] : entries) {
-    if (index > disk.journal.manifests.size()) disk.journal.manifests.push_back(manifest);
+    if (index > disk.journal.manifests.size()) disk.journal.manifests.emplace_back();
+    if (disk.journal.manifests[index - 1].empty()) disk.journal.manifests[index - 1] = manifest;
     World::Require(disk.journal.manifests[index - 1] == manifest, "a repair changed a ledger");
     disk.flipped_entries.erase(index);
   }

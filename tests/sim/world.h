@@ -117,6 +117,8 @@ class World {
   // Whether no disk is ever lost or damaged. Then any number of takeovers may be under way.
   [[nodiscard]] bool sound_disks() const { return sound_disks_; }
   [[nodiscard]] bool vouching() const { return vouching_; }
+  // Of the ledger. They are short, so that hubs start from snapshots and skip to them.
+  [[nodiscard]] std::uint64_t chapter_entries() const { return chapter_entries_; }
   [[nodiscard]] bool rot() const { return rot_; }
   [[nodiscard]] RegionId RegionOf(HostId host) const { return host % regions(); }
   [[nodiscard]] std::vector<HostId> HostsOf(RegionId region) const;
@@ -168,6 +170,7 @@ class World {
   void KeepTicking(HostId host);
 
   Random random_;
+  std::uint64_t chapter_entries_;
   bool trace_;
   bool uneven_;
   std::uint32_t stripes_;
@@ -191,8 +194,11 @@ class SimJournal : public Journal {
  public:
   SimJournal(World& world, HostId host);
 
+  [[nodiscard]] JournalContents Contents() const;
   void AppendManifests(std::span<const std::string> manifests) override;
   void SaveAcceptor(const std::string& record, bool recovered) override;
+  Status SaveChapter(std::uint64_t chapter, std::span<const std::string> entries) override;
+  Status SaveSnapshot(const LedgerSnapshot& snapshot) override;
   void NoteShown(const Version& version) override;
   JournalDamage Scrub() override;
   void Mend(const LedgerEntries& entries) override;

@@ -29,6 +29,12 @@ foreach(switch VOUCH_AT_ONCE OUTBID)
   spec_test(fails_with_${switch} fails -DSTARTS=2 -DWORDS=1 -D${switch})
 endforeach()
 
+set(model chapters)
+spec_test(chapters holds)
+foreach(switch VOTE_WITH_GAP RECOVER_WITH_GAP)
+  spec_test(fails_with_${switch} fails -D${switch})
+endforeach()
+
 set(model grants)
 spec_test(grants holds)
 foreach(switch NO_GRANT OWN_DISK_ONLY REACH_ONCE)

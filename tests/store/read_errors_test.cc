@@ -76,7 +76,7 @@ TEST_F(ReadErrorTest, NoMixOfFailedReadsInAStartLosesAnything) {
 TEST_F(ReadErrorTest, ARunningStoreKeepsWhatItsScrubCannotRead) {
   const JournalContents contents = Restart();
   FailReadsOf(ledger_);
-  EXPECT_EQ(store_->journal().Scrub().entries.size(), 256);
+  EXPECT_EQ(store_->journal().Scrub().entries.size(), kEntries);
   store_->journal().Mend({{7, all_[6]}});
   EXPECT_THAT(contents.read_back(6, 2), ElementsAre("", all_[6]));
   ExpectWhole();

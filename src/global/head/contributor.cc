@@ -18,16 +18,15 @@ constexpr Duration kTimeToStart = 5s;
 }  // namespace
 
 Contributor::Contributor(const HeadContext& context, std::uint64_t nonce, RegionalTier& region,
-                         StripeOrders& orders, StripeReports& reports, DataDesk& data, Books books)
+                         StripeOrders& orders, StripeReports& reports, DataDesk& data)
     : context_(context),
       nonce_(nonce),
       region_(region),
       orders_(orders),
       reports_(reports),
       data_(data),
-      started_at_(context.now()),
-      books_(std::move(books)) {
-  run_.books = std::make_shared<Books>(books_);
+      started_at_(context.now()) {
+  run_.books = std::make_shared<Books>(context.ledger.books(context.self));
   region_.SetRun(told_ = run_);
 }
 
@@ -53,17 +52,16 @@ void Contributor::OnChosen(const proto::Manifest& manifest) {
     }
     region_.Judged(judgement, version - (judgement.applied() ? 1 : 0));
   }
-  if (incarnation() == 0) AwaitGrant(manifest);
+  if (incarnation() == 0) AwaitGrant();
 }
 
 // The region's sites learn from the books what became of their work under earlier processes, so it
 // gets its grant only with them.
-void Contributor::AwaitGrant(const proto::Manifest& manifest) {
-  books_.Follow(manifest, context_.self);
+void Contributor::AwaitGrant() {
   const RegionStanding standing = context_.ledger.standing(context_.self);
   if (standing.nonce != nonce_) return;
   situation_.incarnation = standing.incarnation;
-  run_.books = std::make_shared<Books>(std::exchange(books_, {}));
+  run_.books = std::make_shared<Books>(context_.ledger.books(context_.self));
   TellRegion();
   region_.Grant(incarnation());
   const std::uint64_t promised = region_.view().promised;

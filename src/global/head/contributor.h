@@ -23,7 +23,7 @@ namespace headwater {
 class Contributor {
  public:
   Contributor(const HeadContext& context, std::uint64_t nonce, RegionalTier& region,
-              StripeOrders& orders, StripeReports& reports, DataDesk& data, Books books);
+              StripeOrders& orders, StripeReports& reports, DataDesk& data);
 
   // Agendas must come in order.
   void OnAgenda(const proto::Agenda& agenda);
@@ -55,7 +55,7 @@ class Contributor {
   [[nodiscard]] bool superseded() const;
 
  private:
-  void AwaitGrant(const proto::Manifest& manifest);
+  void AwaitGrant();
   void TellRegion();
   void TellOutlook();
   [[nodiscard]] bool more_to_seal() const;
@@ -77,7 +77,6 @@ class Contributor {
   Situation situation_;
   RunView run_;
   RunView told_;  // The last that the region got.
-  Books books_;   // Until the grant. The region then keeps them.
   Outbox outbox_;
   LongWork long_work_{context_, region_};
   Adopter adopter_{context_, situation_, region_, reports_, long_work_};

@@ -11,9 +11,6 @@ namespace {
 
 constexpr Duration kBarLasts = std::chrono::seconds(2);
 
-// So the newest positions never depend on a disk that may be damaged.
-static_assert(data::kWholeEvery <= Ledger::kRecentEntries);
-
 Status CheckRanges(const data::Coded& coded, std::uint64_t end, std::string_view what) {
   const data::Spans spans = data::Decode(coded);
   if (std::cmp_equal(2 * spans.size(), coded.size()) &&
@@ -30,13 +27,7 @@ Status CheckRanges(const data::Coded& coded, std::uint64_t end, std::string_view
 const std::shared_ptr<const data::Positions>& DataDesk::Positions() {
   const Ledger& ledger = context_.ledger;
   if (positions_->index() == ledger.size()) return positions_;
-  Result<data::Positions> next = *positions_;
-  if (ledger.size() - positions_->index() > data::kWholeEvery) {
-    next = PositionsAt(ledger, ledger.size());
-    HW_CHECK(next.ok());
-  }
-  while (next->index() < ledger.size()) next->Follow(ledger.at(next->index() + 1));
-  return positions_ = std::make_shared<data::Positions>(*std::move(next));
+  return positions_ = std::make_shared<data::Positions>(ledger.positions());
 }
 
 Result<proto::DataAnswer> DataDesk::Ask(const proto::DataQuery& query) {

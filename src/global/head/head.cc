@@ -6,6 +6,7 @@
 
 #include "base/convert.h"
 #include "base/try.h"
+#include "global/head/bulk_message.h"
 #include "ledger/valid_agenda.h"
 #include "work/lateness.h"
 
@@ -38,12 +39,14 @@ Head::Head(const ClusterConfig& config, const HeadOptions& options, const HeadPo
       reports_(config.stripes),
       needed_(context_, orders_, reports_),
       lockstep_(config.stripes, options.journal.shown),
-      contributor_(context_, nonce_, region_, orders_, reports_, data_, std::move(books_)),
+      contributor_(context_, nonce_, region_, orders_, reports_, data_),
       serving_(context_, agreement_, ports.journal, lockstep_, tenancy_, options.journal.shown),
       leading_(context_, agreement_, lockstep_, data_, agenda_,
                std::bind_front(&Head::SendAgenda, this), ports.unix_time_s),
       applied_at_(context_.now()),
-      pacer_(config.regions[options.self].replica) {}
+      pacer_(config.regions[options.self].replica) {
+  tenancy_.Follow(context_.ledger);
+}
 
 void Head::SetRegions(const std::vector<RegionConfig>& regions) {
   config_.regions = regions;
@@ -55,8 +58,7 @@ void Head::OnMessage(RegionId from, const proto::HubMessage& message) {
   switch (message.body_case()) {
     case proto::HubMessage::kAgreement:
       awake_ = true;
-      if (reports_.complete()) agreement_.OnMessage(from, message.agreement(), context_.now());
-      return;
+      return agreement_.OnMessage(from, message.agreement(), context_.now());
     case proto::HubMessage::kReport:
       awake_ = true;
       return leading_.OnReport(from, message.report());
@@ -114,12 +116,11 @@ void Head::Leave() {
   awake_ = true;
 }
 
-// Until every stripe has answered, agreement would take a vote's payload for lost.
 void Head::Advance() {
+  agreement_.OnTick(context_.now());
+  LogDamage();
   if (reports_.complete()) {
-    agreement_.OnTick(context_.now());
     ConfirmAfterGap();
-    LogDamage();
     SeekFirstWeights();
     MoveModel();
     if (leading_.Advance(current_, departure_.begun())) pacer_.Hurry();
@@ -184,20 +185,21 @@ void Head::Send(RegionId to, const proto::AgreementMessage& message) {
   Send(to, wrapped);
 }
 
+void Head::SendBulk(RegionId to, const proto::AgreementMessage& message) {
+  proto::HubMessage wrapped;
+  *wrapped.mutable_agreement() = message;
+  wan_.Send(to, BulkParcel(wrapped));
+}
+
 bool Head::Holds(const proto::Manifest* next) {
   if (next != nullptr && next->has_payload() && !needed_.Hold(*next)) return false;
   const std::optional<VersionNumber> newest = context_.ledger.version();
   return !newest || reports_.Rebuild(*newest);
 }
 
-void Head::OnLoaded(const proto::Manifest& manifest) {
-  tenancy_.Follow(manifest);
-  books_.Follow(manifest, self_);
-}
-
 void Head::OnChosen(const proto::Manifest& manifest) {
   const bool had_grant = tenancy_.may_show();
-  tenancy_.Follow(manifest);
+  tenancy_.Follow(context_.ledger);
   if (!had_grant && tenancy_.may_show()) serving_.OnGranted();
   contributor_.OnChosen(manifest);
   awake_ = true;
@@ -272,6 +274,8 @@ bool Head::MayAskForGrant() const {
       TooOld(applied().value().number, agenda_.chosen_version(), config_.max_staleness)) {
     return true;
   }
+  // Its vote waits for the ledger's older chapters, but its region's work need not.
+  if (serving_.caught_up() && !context_.ledger.lacked_chapters().empty()) return true;
   // A head that loses in agreement could win in the ledger, and both would stop. But one that has
   // the newest grant takes it from nobody.
   if (config_.regions[self_].replica && !agreement_.voting() && !tenancy_.may_show()) return false;
@@ -331,8 +335,9 @@ Result<Version> Head::VersionAt(std::uint64_t number) const {
         fmt::format("this hub has no version {} yet; its newest is {}", number, newest.number)};
   }
   if (number == newest.number) return newest;
-  const std::optional<Digest> digest = context_.ledger.Attested(number);
-  return Version{number, digest.value_or(lockstep_.DigestOf(number).value_or(Digest()))};
+  const Result<std::optional<Digest>> digest = context_.ledger.FindAttested(number);
+  if (!digest.ok()) return Error{ErrorCode::kUnavailable, digest.error().message};
+  return Version{number, digest->value_or(lockstep_.DigestOf(number).value_or(Digest()))};
 }
 
 proto::Damage Head::damage() const {

@@ -115,9 +115,13 @@ class Head : private AgreementHost {
 
  private:
   void Send(RegionId to, const proto::AgreementMessage& message) override;
+  void SendBulk(RegionId to, const proto::AgreementMessage& message) override;
   bool Holds(const proto::Manifest* next) override;
   void OnChosen(const proto::Manifest& manifest) override;
-  void OnLoaded(const proto::Manifest& manifest) override;
+  // From its grant on, the region must hear each verdict.
+  [[nodiscard]] bool MaySkip() const override { return incarnation() == 0; }
+  // Until every stripe has answered, agreement would take a vote's payload for lost.
+  [[nodiscard]] bool Informed() const override { return reports_.complete(); }
 
   void Send(RegionId to, const proto::HubMessage& message) const;
   void SendAgenda(RegionId to, proto::Agenda agenda);
@@ -141,7 +145,6 @@ class Head : private AgreementHost {
   std::uint64_t nonce_;
   bool has_spares_;
   RegionId self_;
-  Books books_;  // Only while the ledger is loaded.
   Agreement agreement_;
   HeadContext context_;
   Wan& wan_;

@@ -52,8 +52,9 @@ std::optional<bool> SiteClaims::Judge(const Version& version) {
     if (added) ticket->second = agreement_.Confirm();
     return agreement_.Confirmed(ticket->second) ? std::optional(false) : std::nullopt;
   }
-  if (const std::optional<Digest> digest = ledger.Attested(version.number))
-    return *digest == version.digest;
+  const Result<std::optional<Digest>> digest = ledger.FindAttested(version.number);
+  if (!digest.ok()) return std::nullopt;
+  if (*digest) return *digest == version.digest;
   if (!lockstep_.sound() || lockstep_.applied().value().number < version.number)
     return std::nullopt;
   // Versions from before digests were recorded can't be told apart.

@@ -9,7 +9,7 @@
 
 #include "base/ids.h"
 #include "config/config.h"
-#include "proto/manifest.pb.h"
+#include "ledger/ledger.h"
 
 namespace headwater {
 
@@ -23,14 +23,11 @@ class Tenancy {
     return (random << kMachineBits) | (machine_ ? *machine_ + 1 : 1);
   }
 
-  // For every entry of the ledger, in order.
-  void Follow(const proto::Manifest& manifest) {
-    if (manifest.has_payload()) version_ = manifest.version();
-    for (const proto::Grant& grant : manifest.grants()) {
-      if (grant.region() != region_) continue;
-      if (!granted_) taken_at_ = version_;
-      granted_ = grant.nonce() == Sign(grant.nonce() >> kMachineBits);
-    }
+  void Follow(const Ledger& ledger) {
+    const RegionStanding standing = ledger.standing(region_);
+    version_ = ledger.version().value_or(0);
+    granted_ = standing.nonce == Sign(standing.nonce >> kMachineBits);
+    taken_at_ = standing.moved_at;
   }
 
   [[nodiscard]] bool may_show() const { return !machine_ || granted_; }
@@ -41,8 +38,6 @@ class Tenancy {
   }
 
  private:
-  static constexpr unsigned kMachineBits = 16;
-
   RegionId region_;
   std::optional<MachineId> machine_;
   VersionNumber version_ = 0;

@@ -29,6 +29,11 @@ void Backlog::OnAsked(const proto::WantShards& want) {
   serving_until_ = context_.now() + kLinger + FromSeconds(shard_s);
 }
 
+void Backlog::OnAgreement(const proto::AgreementMessage& message) {
+  if (message.fetch().stored()) serving_until_ = std::max(serving_until_, context_.now() + kLinger);
+  if (message.entries().stored_from() != 0) fetching_until_ = context_.now() + kLinger / 4;
+}
+
 void Backlog::Describe(proto::StripeReport& report) const {
   if (context_.now() < serving_until_) report.set_backlog(proto::StripeReport::SERVING);
   if (context_.now() < fetching_until_) report.set_backlog(proto::StripeReport::FETCHING);

@@ -14,6 +14,8 @@ class Backlog {
 
   void OnWanted(const std::vector<WantedPayload>& wanted);
   void OnAsked(const proto::WantShards& want);
+  // The head fetches and serves the ledger's chapters on this stripe's share of the link.
+  void OnAgreement(const proto::AgreementMessage& message);
   void Describe(proto::StripeReport& report) const;
 
  private:

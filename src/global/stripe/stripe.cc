@@ -61,6 +61,7 @@ void Stripe::OnOrders(const proto::StripeOrders& orders) {
 }
 
 void Stripe::OnMessage(RegionId from, const proto::HubMessage& message) {
+  backlog_.OnAgreement(message.agreement());
   if (from >= context_.regions() || message.has_agreement() || message.has_report() ||
       message.has_agenda()) {
     return;

@@ -1,0 +1,32 @@
+// What a hub with an empty disk does in a run that has many chapters.
+#include <gtest/gtest.h>
+
+#include "history/scripted_run.h"
+
+namespace headwater::sim {
+namespace {
+
+TEST(OldRuns, AnEmptyHeadWorksBeforeItHasTheOldEntriesAndVotesAfter) {
+  for (const bool is_spare : {false, true}) {
+    SCOPED_TRACE(is_spare);
+    ScriptedRun run({.spares = is_spare});
+    ASSERT_TRUE(run.Until([&] { return run.version() >= 600; }, 2000));
+    run.world().machine(2).head = is_spare ? 1 : 0;
+    run.ReplaceDisk(2);
+    const Agreement& agreement = run.head(2).agreement();
+    const Ledger& ledger = agreement.ledger();
+    run.Watch([&](RegionId /*region*/) {
+      ASSERT_TRUE(ledger.lacked_chapters().empty() || !agreement.may_vote());
+    });
+    ASSERT_TRUE(run.Until([&] { return run.head(2).serving() && run.head(2).incarnation() != 0; }));
+    EXPECT_GT(ledger.lacked_chapters().size() * ledger.chapter_entries(), 300);
+    EXPECT_EQ(ledger.Lookup({0, 1, 1}), Verdict::kApplied);
+
+    ASSERT_TRUE(run.Until([&] { return agreement.voting(); }, 600));
+    for (std::uint64_t index = 1; index <= ledger.size(); ++index)
+      ASSERT_EQ(*ledger.ReadBytes(index), *run.ledger().ReadBytes(index));
+  }
+}
+
+}  // namespace
+}  // namespace headwater::sim
