@@ -7,7 +7,7 @@ from typing import Any
 
 
 def toml_of(document: Mapping[str, Any], path: str = "") -> str:
-    """Values are scalars, lists of them, flat tables and lists of tables."""
+    """Values are scalars, lists of them, tables and lists of tables."""
     top, sections = {}, []
     for key, value in document.items():
         if isinstance(value, dict) and not path:
@@ -20,8 +20,12 @@ def toml_of(document: Mapping[str, Any], path: str = "") -> str:
 
 
 def _pairs(table: Mapping[str, Any]) -> str:
+    return "".join(f"{_pair(key, value)}\n" for key, value in table.items())
+
+
+def _pair(key: str, value: object) -> str:
     """JSON and TOML write scalars and their lists alike."""
-    keys = (key if re.fullmatch(r"[\w-]+", key, re.ASCII) else json.dumps(key) for key in table)
-    return "".join(
-        f"{key} = {json.dumps(v)}\n" for key, v in zip(keys, table.values(), strict=True)
-    )
+    name = key if re.fullmatch(r"[\w-]+", key, re.ASCII) else json.dumps(key)
+    if isinstance(value, dict):
+        return f"{name} = {{{', '.join(_pair(*each) for each in value.items())}}}"
+    return f"{name} = {json.dumps(value)}"
