@@ -52,24 +52,24 @@ double BytesPerValue(double bits) {
 // The wide-area links, with shards dealt as a leader would.
 class Links {
  public:
-  Links(const ClusterConfig& config, std::uint32_t shards) : stripes_(config.stripes) {
+  Links(const ClusterConfig& config, std::uint32_t shards) {
     for (const RegionConfig& region : config.regions) {
       if (region.removed) continue;
-      const double mbit_s = std::min(region.budget_mbit_s, stripes_ * kMeshMbitS);
+      const double mbit_s = std::min(region.budget_mbit_s, config.stripes * kMeshMbitS);
       capped_ = capped_ || mbit_s < region.budget_mbit_s;
       rates_.push_back(kPayloadShare * mbit_s * kBytesPerMbit);
       votes_.push_back(region.replica);
     }
-    plan_ = DealShards({}, shards, rates_, hubs(), stripes_);
+    plan_ = DealShards({}, shards, rates_, hubs());
   }
 
   [[nodiscard]] std::uint32_t hubs() const { return static_cast<std::uint32_t>(rates_.size()); }
   // Whether some hub has too few stripes to use its budget.
   [[nodiscard]] bool capped() const { return capped_; }
   // These are for each byte of a delta.
-  [[nodiscard]] double owners_s() const { return TimeAt(rates_, stripes_); }
+  [[nodiscard]] double owners_s() const { return TimeAt(rates_); }
   [[nodiscard]] double busiest_bytes() const {
-    return hubs() == 2 ? 1 : TimeAt(std::vector<double>(hubs(), 1), 1);
+    return hubs() == 2 ? 1 : TimeAt(std::vector<double>(hubs(), 1));
   }
   [[nodiscard]] std::vector<Follower> Followers(double step_bytes) const {
     std::vector<Follower> followers;
@@ -80,11 +80,10 @@ class Links {
   }
 
  private:
-  [[nodiscard]] double TimeAt(const std::vector<double>& rates, std::uint32_t stripes) const {
-    return hubs() > 1 ? SecondsPerByte(plan_, rates, hubs(), stripes) : 0;
+  [[nodiscard]] double TimeAt(const std::vector<double>& rates) const {
+    return hubs() > 1 ? SecondsPerByte(plan_, rates, hubs()) : 0;
   }
 
-  std::uint32_t stripes_;
   bool capped_ = false;
   std::vector<double> rates_;
   std::vector<bool> votes_;

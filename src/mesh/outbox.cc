@@ -75,6 +75,13 @@ void Outbox::Cancel(std::uint64_t group) {
   };
   for (RegionId hop = 0; hop < queues_.size(); ++hop) {
     for (const auto& [position, entry] : Extract(hop, cancelled)) Forget(entry.item);
+    // One shard of a checkpoint can take a link as long as several versions do.
+    Queue& queue = queues_[hop][wire::CATCH_UP];
+    for (auto& [position, entry] : queue.entries) {
+      if (entry.item.group != group || entry.abandoned_bytes > 0) continue;
+      entry.abandoned_bytes = entry.item.body->size() - entry.sent_bytes;
+      queue.bytes -= entry.abandoned_bytes;
+    }
   }
 }
 
@@ -90,7 +97,7 @@ void Outbox::Reroute(Instant now) {
   }
   for (auto& [position, entry] : moving) {
     entry.sent_bytes = 0;  // Its receiver dropped the first part with the session.
-    if (Stale(entry, now)) {
+    if (Stale(entry, now) || entry.abandoned_bytes > 0) {
       Forget(entry.item);
     } else {
       Place(position, std::move(entry), now);
@@ -149,7 +156,7 @@ std::optional<Outgoing> Outbox::NextOf(wire::Priority priority, const Room& room
 Outgoing Outbox::Cut(RegionId hop, Queue& queue, std::uint64_t max_bytes, Instant now) {
   auto& [position, entry] = *queue.entries.begin();
   const Item& item = entry.item;
-  const ByteView rest = ByteView(*item.body).subspan(entry.sent_bytes);
+  const ByteView rest = ByteView(*item.body).subspan(entry.sent_bytes + entry.abandoned_bytes);
   Outgoing out{.hop = hop,
                .small_message = item.priority == wire::SMALL_MESSAGE,
                .parcel = !item.is_message(),
@@ -158,6 +165,7 @@ Outgoing Outbox::Cut(RegionId hop, Queue& queue, std::uint64_t max_bytes, Instan
   out.chunk.set_item(position.second);
   out.chunk.set_offset(entry.sent_bytes);
   out.chunk.set_item_bytes(item.body->size());
+  out.chunk.set_abandoned(entry.abandoned_bytes > 0);
   if (entry.sent_bytes == 0) {
     out.chunk.set_header(item.header);
     out.chunk.set_priority(item.priority);

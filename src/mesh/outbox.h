@@ -61,6 +61,7 @@ class Outbox {
   struct Entry {
     Item item;
     std::uint64_t sent_bytes = 0;
+    std::uint64_t abandoned_bytes = 0;   // They count as sent, once the receiver has been told.
     std::optional<Instant> stranded_at;  // Since when it has had no route.
     std::uint32_t onward = 0;            // As in Relays, for the neighbour that it is queued for.
   };
@@ -77,7 +78,8 @@ class Outbox {
   }
   // Never 0, so that an empty item counts as backlog.
   static std::uint64_t Weight(const Entry& entry) {
-    return entry.item.body->size() - entry.sent_bytes + entry.item.header.size() + 1;
+    return entry.item.body->size() - entry.sent_bytes - entry.abandoned_bytes +
+           entry.item.header.size() + 1;
   }
 
   std::optional<RegionId> Route(Entry& entry);

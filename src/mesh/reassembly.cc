@@ -28,8 +28,10 @@ Result<std::optional<Item>> Reassembly::Add(const wire::Chunk& chunk, Bytes body
   const auto [found, fresh] = partials_.try_emplace(chunk.item());
   Partial& partial = found->second;
   if (fresh) partial.item_bytes = partial.missing_bytes = chunk.item_bytes();
-  if (chunk.item_bytes() != partial.item_bytes || body.size() > partial.missing_bytes ||
-      (body.empty() && (partial.item_bytes != 0 || chunk.offset() != 0)) ||
+  const std::uint64_t covered =
+      chunk.abandoned() ? chunk.item_bytes() - chunk.offset() : body.size();
+  if (chunk.item_bytes() != partial.item_bytes || covered > partial.missing_bytes ||
+      (covered == 0 && (partial.item_bytes != 0 || chunk.offset() != 0)) ||
       partial.parts.contains(chunk.offset())) {
     return Malformed("it doesn't fit its item");
   }
@@ -47,12 +49,16 @@ Result<std::optional<Item>> Reassembly::Add(const wire::Chunk& chunk, Bytes body
     if (!item.ok()) return item.error();
     partial.item = *std::move(item);
   }
-  partial.missing_bytes -= body.size();
+  partial.missing_bytes -= covered;
   partial.parts.emplace(chunk.offset(), std::move(body));
   HW_TRY(Join(partial));
   if (partial.missing_bytes > 0) return std::optional<Item>();
   if (!partial.parts.empty()) return Malformed("it leaves a gap");
   held_bytes_ -= partial.held_bytes;
+  if (partial.joined.size() < partial.item_bytes) {
+    partials_.erase(found);
+    return std::optional<Item>();
+  }
   partial.item.body = MakeBlob(std::move(partial.joined));
   return std::optional(std::move(partials_.extract(found).mapped().item));
 }

@@ -48,7 +48,7 @@ class Wan {
   virtual void Send(RegionId to, std::string message) = 0;
   // Does nothing if a parcel with the same header is still on its way to that peer.
   virtual void Send(RegionId to, Parcel parcel) = 0;
-  // Forgets the group's parcels that haven't left yet.
+  // Forgets the group's parcels that haven't begun to leave, and the rest of those in kCatchUp.
   virtual void Cancel(std::uint64_t group) = 0;
   // Of the region's budget, each way. It starts as an equal share among the hub's stripes.
   virtual void SetShare(double /*share*/) {}

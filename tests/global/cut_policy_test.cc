@@ -134,6 +134,17 @@ TEST_F(CutPolicyTest, AHubOnProbationOwnsNothingAndItsWorkJoinsOnceItHasArrived)
   EXPECT_THAT(policy_.Due(run_, now_), ElementsAre(0, 1, 2, 3, 4));
 }
 
+TEST_F(CutPolicyTest, HubsThatStartedTogetherKeepTheirShardsAsTheirProbationsEnd) {
+  for (RegionId region = 0; region <= kLast; ++region) run_.hubs[region].uptime_s = 0.2 * region;
+  CutPolicy policy(config_, {}, now_);
+  policy.Review(run_, now_);
+  const SlicePlan first = policy.terms().owners;
+  for (int tick = 0; tick < 100; ++tick) {
+    policy.Review(run_, now_ += 100ms);
+    ASSERT_EQ(policy.terms().owners, first) << tick;
+  }
+}
+
 TEST_F(CutPolicyTest, OnlyInAStopThatFewOwnersHoldUpDoesAHubWithoutAVoteFetch) {
   const auto fetchers = [this](std::uint32_t shards) {
     run_.shards = shards;

@@ -42,11 +42,23 @@ TEST(SlicePlan, EachOwnerHasShardsAllThroughTheVector) {
   }
 }
 
-TEST(SlicePlan, AStripeThatOwnsTooMuchSetsTheTime) {
+TEST(SlicePlan, AStripeThatOwnsMoreHasMoreToCarry) {
   const std::vector<double> rates(4, 1);
   const SlicePlan plan = {0, 0, 1, 1, 2, 2, 3, 3};
   EXPECT_DOUBLE_EQ(SecondsPerByte(plan, rates, 4), 1.5);
-  EXPECT_DOUBLE_EQ(SecondsPerByte(plan, rates, 4, 2), 2);
+  EXPECT_THAT(LoadsOfStripes(plan, 0, 4, 2), testing::ElementsAre(8, 4));
+  EXPECT_THAT(LoadsOfStripes({}, 0, 4, 2), testing::ElementsAre(1, 1));
+}
+
+TEST(SlicePlan, HubsOwnEqualPartsAlsoIfAStripesShardsDoNotDivideAmongThem) {
+  for (const std::uint32_t hubs : {8U, 32U}) {
+    const SlicePlan plan = DealShards({}, kShards, std::vector<double>(hubs, 1), hubs, 12);
+    for (RegionId hub = 0; hub < hubs; ++hub) {
+      EXPECT_EQ(std::ranges::count(plan, hub), kShards / hubs);
+      const auto [least, most] = std::ranges::minmax(LoadsOfStripes(plan, hub, hubs, 12));
+      EXPECT_LE(most - least, hubs - 1) << "stripes differ by over one owned shard";
+    }
+  }
 }
 
 TEST(SlicePlan, AHubThatComesBackGetsItsShareAllThroughEveryStripe) {
@@ -58,7 +70,9 @@ TEST(SlicePlan, AHubThatComesBackGetsItsShareAllThroughEveryStripe) {
     plan = DealShards(plan, kShards, rates, 7, kStripes);
     rates[away] = 1;
     plan = DealShards(plan, kShards, rates, 8, kStripes);
-    EXPECT_DOUBLE_EQ(SecondsPerByte(plan, rates, 8, kStripes), 1.75);
+    for (RegionId hub = 0; hub < 8; ++hub) {
+      EXPECT_THAT(LoadsOfStripes(plan, hub, 8, kStripes), testing::Each(1.75 * kShards / kStripes));
+    }
     for (auto half = plan.begin(); half != plan.end(); half += kShards / kStripes / 2) {
       EXPECT_GE(std::count(half, half + kShards / kStripes / 2, away), 2);
     }

@@ -44,6 +44,21 @@ TEST_F(ReassemblyTest, JoinsChunksInAnyOrder) {
   } while (std::ranges::next_permutation(offsets).found);
 }
 
+TEST_F(ReassemblyTest, AnAbandonedItemLeavesNothingBehindInAnyOrder) {
+  std::uint64_t item = 0;
+  std::array offsets{0, 2, 4};
+  while (++item < 100) {
+    std::ranges::next_permutation(offsets);
+    for (const int offset : offsets) {
+      wire::Chunk chunk = At(offset, 900, item);
+      chunk.set_abandoned(offset == 4);
+      const auto added = Add(chunk, chunk.abandoned() ? "" : "aa");
+      ASSERT_TRUE(added.ok()) << added.error().message;
+      ASSERT_FALSE(*added);
+    }
+  }
+}
+
 TEST_F(ReassemblyTest, RefusesChunksThatDoNotFit) {
   EXPECT_FALSE(Add(At(0, 1, 1), "aa").ok());
   EXPECT_FALSE(Add(At(~std::uint64_t{0}, 2, 2), "aa").ok());

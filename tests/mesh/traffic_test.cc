@@ -182,6 +182,20 @@ TEST_F(TrafficTest, AllToAllFillsTheLinksAndMessagesPass) {
   EXPECT_EQ(hubs_[0].message_at, sent_at + kStep + OneWay(1, 0));
 }
 
+TEST_F(TrafficTest, AFetchedShardThatIsCancelledMidwayFreesTheLinkAndCanBeSentAgain) {
+  const Item shard{1, 0, wire::CATCH_UP, 0, 7, "shard", MakeBlob(Bytes(4'000'000, std::byte{1}))};
+  hubs_[1].traffic.Add(shard);
+  Run(1s);
+  hubs_[1].traffic.Cancel(7);
+  Run(1s);
+  const std::uint64_t sent_bytes = hubs_[1].traffic.report().parcel_bytes_out;
+  EXPECT_EQ(Run(5s), 0);
+  EXPECT_EQ(hubs_[1].traffic.report().parcel_bytes_out, sent_bytes);
+  hubs_[1].traffic.Add(shard);
+  Run(6s);
+  EXPECT_EQ(hubs_[0].received_bytes, shard.body->size());
+}
+
 class LargeTrafficTest : public TrafficTest {
  protected:
   LargeTrafficTest() : TrafficTest(32) {}

@@ -27,7 +27,7 @@ class Dealing : public testing::Test {
 
   void Run(Duration span, std::uint32_t peers = 7) {
     for (const Instant end = now_ + span; now_ < end; now_ += 100ms) {
-      dealer_.Advance(peers, now_);
+      dealer_.Advance(usual_, peers, now_);
       double used = 0;
       for (std::uint32_t index = 0; index < kStripes; ++index) used += Step(index);
       ASSERT_LE(used, 1 + 1e-6);
@@ -41,6 +41,7 @@ class Dealing : public testing::Test {
   [[nodiscard]] double link() const { return dealer_.bytes_per_s(now_); }
 
   std::vector<Stripe> stripes_{kStripes};
+  std::vector<double> usual_ = std::vector(kStripes, 1.0 / kStripes);
 
  private:
   double Step(std::uint32_t index) {
@@ -101,6 +102,29 @@ TEST_F(Dealing, SharesStayEqualWhenAllStripesAreBehind) {
   for (Stripe& stripe : stripes_) stripe.backlog = Report::FETCHING;
   Run(2s);
   EXPECT_EQ(Share(0), 0.125);
+}
+
+TEST_F(Dealing, SharesFollowEachPlanWithinTheBudgetAndTheLinkLooksNoThinner) {
+  ClusterConfig config{.regions = std::vector<RegionConfig>(8, {.budget_mbit_s = 100})};
+  config.stripes = kStripes;
+  usual_ = UsualShares(config, 0, {});
+  Run(200ms);
+  ASSERT_NEAR(link(), 1, 0.01);
+  Run(3s);
+  std::mt19937 random(1);
+  for (int plan = 0; plan < 100; ++plan) {
+    std::vector<RegionId> owners(20);
+    for (RegionId& owner : owners) owner = static_cast<std::uint32_t>(random() % 3);
+    usual_ = UsualShares(config, 0, owners);
+    for (auto ticks = 2 + random() % 30; ticks > 0; --ticks) {
+      Run(200ms);
+      ASSERT_NEAR(link(), 1, 1e-6);
+    }
+  }
+  usual_ = UsualShares(config, 0, std::vector<RegionId>{1, 1, 0, 1, 1, 1, 1, 1});
+  Run(5s);
+  EXPECT_NEAR(Share(2), 7 * Share(1), 1e-6);
+  EXPECT_NEAR(Share(2), 0.5, 0.01);
 }
 
 TEST_F(Dealing, TheBudgetHoldsHoweverNeedsChangeAndStripesPause) {

@@ -21,10 +21,13 @@ class Hub : PayloadStore, Wan, Jobs {
       : hubs_(hubs), context_{config_, self, book_, *this, *this, log_, [&now] { return now; },
                               [] {}} {}
 
-  void Tick(const WantedPayload& wanted) {
+  void Think(const WantedPayload& wanted) {
     for (auto& job : std::exchange(jobs_, {})) job();
     fetcher_.Pursue(archive.Holds(wanted.payload) ? std::vector<WantedPayload>{}
                                                   : std::vector{wanted});
+  }
+  void Tick(const WantedPayload& wanted) {
+    Think(wanted);
     if (parcels_.empty()) return;
     const auto& [to, parcel] = parcels_.front();
     proto::ParcelHeader header;
@@ -45,7 +48,9 @@ class Hub : PayloadStore, Wan, Jobs {
     });
   }
   void Send(RegionId to, Parcel parcel) override { parcels_.emplace_back(to, std::move(parcel)); }
-  void Cancel(std::uint64_t /*group*/) override {}
+  void Cancel(std::uint64_t group) override {
+    std::erase_if(parcels_, [group](const auto& each) { return each.second.group == group; });
+  }
   [[nodiscard]] LinkState link() const override { return {kShardBytes / ToSeconds(kTick)}; }
 
   void Post(Queue /*queue*/, std::function<void()> job, std::function<void()> done) override {
@@ -89,6 +94,25 @@ class Hub : PayloadStore, Wan, Jobs {
  private:
   Fetcher fetcher_{context_, archive};
 };
+
+TEST(FetchingTest, AHubThatGetsAPayloadElsewhereWithdrawsItsRequests) {
+  const Instant now = Instant() + std::chrono::hours(1);
+  std::deque<Hub> hubs;
+  for (RegionId region = 0; region < kHubs; ++region) hubs.emplace_back(region, hubs, now);
+  WantedPayload wanted{{{1, 1}, PayloadKind::kStep, 1, kShards}};
+  const Shards payload(kShards, MakeBlob(Bytes(kShardBytes, std::byte{1})));
+  hubs[0].archive.AddAll(wanted.id, payload);
+  hubs[0].Tick(wanted);
+  wanted.payload = hubs[0].archive.Sealed(wanted.id.name).value();
+  const auto talk = [&] {
+    for (int turn = 0; turn < 8; ++turn) hubs[turn % 2].Think(wanted);
+  };
+  talk();
+  ASSERT_GT(hubs[0].queued(), 0);
+  hubs[1].archive.AddAll(wanted.id, payload);
+  talk();
+  EXPECT_EQ(hubs[0].queued(), 0);
+}
 
 TEST(FetchingTest, LaggardsShareWhatTheyGetFromALoneHolder) {
   Instant now = Instant() + std::chrono::hours(1);

@@ -1,8 +1,10 @@
 #include "global/head/budget_dealer.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/check.h"
+#include "global/leader/slice_plan.h"
 
 namespace headwater {
 namespace {
@@ -17,12 +19,28 @@ constexpr double kMostLentForServing = 0.5;
 constexpr Duration kSettling = std::chrono::seconds(1);
 constexpr Duration kPaidBack = 2 * kSettling;
 constexpr double kRounding = 1e-9;
+// A leader's agendas, ledger entries and reports, in a calm run. Any head may come to lead.
+constexpr double kHeadsKbitSForEachPeer = 8;
 
 }  // namespace
 
+std::vector<double> UsualShares(const ClusterConfig& config, RegionId self,
+                                std::span<const RegionId> owners) {
+  if (config.stripes == 1) return {1};
+  const auto hubs =
+      static_cast<std::uint32_t>(std::ranges::count(config.regions, false, &RegionConfig::removed));
+  const double of_head = std::min(
+      0.5, (hubs - 1) * kHeadsKbitSForEachPeer / 1000 / config.regions[self].budget_mbit_s);
+  std::vector<double> shares = LoadsOfStripes(owners, self, hubs, config.stripes);
+  const double loads = std::reduce(shares.begin(), shares.end());
+  for (double& share : shares) share *= (1 - of_head) / loads;
+  shares.front() += of_head;
+  return shares;
+}
+
 BudgetDealer::BudgetDealer(std::uint32_t stripes) : stripes_(stripes) {
   for (Account& stripe : stripes_) {
-    stripe.ceiling = 1.0 / stripes;
+    stripe.ceiling = stripe.usual = 1.0 / stripes;
     stripe.order.set_share(stripe.ceiling);
   }
 }
@@ -36,15 +54,19 @@ void BudgetDealer::Take(std::uint32_t stripe, const Report& report, Instant now)
   }
 }
 
-void BudgetDealer::Advance(std::uint32_t peers, Instant now) {
+void BudgetDealer::Advance(std::span<const double> usual, std::uint32_t peers, Instant now) {
   double free = 1;
   for (Account& stripe : stripes_) {
     if (now >= stripe.settles_at) stripe.ceiling = stripe.order.share();
     free -= stripe.ceiling;
+    // Just after an order, the rate may still be that of the share before.
+    if (now >= stripe.settles_at || stripe.link_bytes_per_s == 0) {
+      stripe.link_bytes_per_s = stripe.bytes_per_s / stripe.usual;
+    }
   }
   HW_CHECK(free > -kRounding);
-  const std::vector<double> wanted = Wanted(peers);
-  if (std::ranges::min(wanted) != std::ranges::max(wanted) &&
+  const std::vector<double> wanted = Wanted(usual, peers);
+  if (!std::ranges::equal(wanted, usual) &&
       std::ranges::count(stripes_, Report::FETCHING, &Account::backlog) > 0) {
     lent_until_ = now + kPaidBack;
   }
@@ -54,6 +76,7 @@ void BudgetDealer::Advance(std::uint32_t peers, Instant now) {
     if (!fits || wanted[index] == stripe.order.share()) continue;
     free -= std::max(0.0, wanted[index] - stripe.ceiling);
     stripe.ceiling = std::max(stripe.ceiling, wanted[index]);
+    stripe.usual = usual[index];
     stripe.order.set_share(wanted[index]);
     stripe.order.set_serial(stripe.order.serial() + 1);
     stripe.settles_at = Instant::max();
@@ -61,13 +84,15 @@ void BudgetDealer::Advance(std::uint32_t peers, Instant now) {
 }
 
 double BudgetDealer::bytes_per_s(Instant now) const {
-  const double slowest = std::ranges::min(stripes_, {}, &Account::bytes_per_s).bytes_per_s;
+  if (now >= lent_until_) {
+    return std::ranges::min_element(stripes_, {}, &Account::link_bytes_per_s)->link_bytes_per_s;
+  }
   double sum = 0;
-  for (const Account& stripe : stripes_) sum += now < lent_until_ ? stripe.bytes_per_s : slowest;
+  for (const Account& stripe : stripes_) sum += stripe.bytes_per_s;
   return sum;
 }
 
-std::vector<double> BudgetDealer::Wanted(std::uint32_t peers) const {
+std::vector<double> BudgetDealer::Wanted(std::span<const double> usual, std::uint32_t peers) const {
   const auto count = static_cast<double>(stripes_.size());
   // Fetching comes before serving.
   const Report::Backlog worst = std::ranges::max(stripes_, {}, &Account::backlog).backlog;
@@ -79,7 +104,8 @@ std::vector<double> BudgetDealer::Wanted(std::uint32_t peers) const {
   if (borrowers == count) lent = 0;
   std::vector<double> shares;
   for (const Account& stripe : stripes_) {
-    shares.push_back((1 - lent) / count + (stripe.backlog == worst ? lent / borrowers : 0));
+    shares.push_back((1 - lent) * usual[shares.size()] +
+                     (stripe.backlog == worst ? lent / borrowers : 0));
   }
   return shares;
 }

@@ -1,8 +1,8 @@
 // Deals a region's WAN budget among the stripes of its hub. A pure state machine.
 //
-// Shares are equal while all stripes have the same work. A spare that replaces one machine has far
-// more to fetch than the others, and only the same stripe of each other hub can serve it. So both
-// ends lend that stripe much of their link.
+// Shares follow the stripes' work, so that all finish a version together. A spare that replaces one
+// machine may have far more to fetch than the others, and only the same stripe of each other hub
+// can serve it. So both ends lend that stripe much of their link.
 #pragma once
 
 #include <cstdint>
@@ -10,9 +10,14 @@
 #include <vector>
 
 #include "base/time.h"
+#include "config/config.h"
 #include "proto/stripe.pb.h"
 
 namespace headwater {
+
+// Each stripe's share while none borrows, when shards are combined by `owners`.
+std::vector<double> UsualShares(const ClusterConfig& config, RegionId self,
+                                std::span<const RegionId> owners);
 
 // Invariant: the shares that the stripes may be using add up to at most one. A stripe gets more
 // only when others have confirmed that they have less, and their bytes on the way have arrived.
@@ -22,7 +27,7 @@ class BudgetDealer {
 
   void Take(std::uint32_t stripe, const proto::StripeReport& report, Instant now);
   // `peers` is the number of other hubs.
-  void Advance(std::uint32_t peers, Instant now);
+  void Advance(std::span<const double> usual, std::uint32_t peers, Instant now);
 
   // The newest order for that stripe.
   [[nodiscard]] const proto::BudgetShare& order(std::uint32_t stripe) const {
@@ -40,9 +45,12 @@ class BudgetDealer {
     Instant settles_at = Instant::max();  // When the ceiling may come down to the order.
     proto::StripeReport::Backlog backlog = proto::StripeReport::NO_BACKLOG;
     double bytes_per_s = 0;
+    double usual = 0;             // Its usual share, when it got the order.
+    double link_bytes_per_s = 0;  // The whole link's, at this stripe's pace.
   };
 
-  [[nodiscard]] std::vector<double> Wanted(std::uint32_t peers) const;
+  [[nodiscard]] std::vector<double> Wanted(std::span<const double> usual,
+                                           std::uint32_t peers) const;
 
   std::vector<Account> stripes_;
   Instant lent_until_;  // When the last loan for fetching will have been paid back.

@@ -171,7 +171,9 @@ void Head::SendOrders() {
   history_.Describe(course);
   lockstep_.Describe(course);
   const auto hubs = std::ranges::count(config_.regions, false, &RegionConfig::removed);
-  dealer_.Advance(static_cast<std::uint32_t>(hubs) - 1, context_.now());
+  const std::vector<RegionId> owners(agenda_.owners().begin(), agenda_.owners().end());
+  dealer_.Advance(UsualShares(config_, self_, owners), static_cast<std::uint32_t>(hubs) - 1,
+                  context_.now());
   orders_.Flush(std::move(course), dealer_);
 }
 

@@ -69,12 +69,6 @@ std::vector<int> MissingRoutes(const RunFacts& run) {
   return missing;
 }
 
-// Stripes have equal shares of a link but whole shards, so the fullest takes this much longer.
-double Skew(const RunFacts& run, std::uint32_t stripes) {
-  const std::uint32_t fullest = (run.shards + stripes - 1) / stripes;
-  return static_cast<double>(fullest * stripes) / run.shards;
-}
-
 // How many steps a hub that is behind should fetch for each new one. The older its region's work
 // is, the less it counts, and the more it pays to hurry.
 double CatchUpPace(const RunFacts& run, const HubFacts& hub) {
@@ -128,14 +122,14 @@ void CutPolicy::Review(const RunFacts& run, Instant now) {
 }
 
 // When most hubs are on probation, as after a start, the few others would be overloaded. So the
-// half that has done best is always relied on.
+// half that has done best is always relied on, and so are those that started with it.
 std::vector<bool> CutPolicy::Reliable(const RunFacts& run, Instant now) const {
   std::vector<Instant> ends;
   for (RegionId region = 0; region < run.hubs.size(); ++region) {
     if (run.hubs[region].live) ends.push_back(probations_[region].ends_at());
   }
   const Instant typical = LowerMedian(std::move(ends));
-  const Instant limit = typical > now ? typical + kStartedTogether : now;
+  const Instant limit = std::max(now, typical + kStartedTogether);
   std::vector<bool> reliable(run.hubs.size());
   for (RegionId region = 0; region < run.hubs.size(); ++region) {
     reliable[region] = run.hubs[region].live && probations_[region].ends_at() <= limit;
@@ -234,7 +228,7 @@ bool CutPolicy::Rests(std::span<const double> rates, Instant now) const {
 
 bool CutPolicy::PaceIsStale(const RunFacts& run, Instant now) const {
   const std::vector<double> rates = OwnerRates(run);
-  const double seconds = SecondsPerByte(terms_.owners, rates, LiveHubs(run), config_.stripes);
+  const double seconds = SecondsPerByte(terms_.owners, rates, LiveHubs(run));
   return LiveHubs(run) > 1 && !Rests(rates, now) &&
          seconds_per_byte_ < kWorthMovingAnyTime * seconds;
 }
@@ -243,7 +237,7 @@ bool CutPolicy::Replan(const RunFacts& run, double worth_moving, Instant now) {
   const std::vector<double> rates = OwnerRates(run);
   if (Rests(rates, now)) return false;
   const auto seconds_per_byte = [&](const SlicePlan& plan) {
-    return SecondsPerByte(plan, rates, LiveHubs(run), config_.stripes);
+    return SecondsPerByte(plan, rates, LiveHubs(run));
   };
   SlicePlan& owners = terms_.owners;
   SlicePlan plan = DealShards(owners.empty() ? former_owners_ : owners, run.shards, rates,
@@ -262,7 +256,7 @@ void CutPolicy::SetPace(const RunFacts& run, Instant now) {
   const double step_s = Typical(run, &HubFacts::step_s);
   const double round_s = step_s * config_.round_steps;
   const double seconds_per_byte =
-      hubs > 1 ? SecondsPerByte(terms_.owners, OwnerRates(run), hubs, config_.stripes) : 0;
+      hubs > 1 ? SecondsPerByte(terms_.owners, OwnerRates(run), hubs) : 0;
   seconds_per_byte_ = seconds_per_byte;
   const double plain_bytes_per_bit = static_cast<double>(run.values) / 8;
   // Before the first delta a round's time is unknown, and that delta's noise may stay for good.
@@ -300,7 +294,7 @@ void CutPolicy::SetPace(const RunFacts& run, Instant now) {
   for (RegionId region = 0; region < run.hubs.size(); ++region) {
     const HubFacts& hub = run.hubs[region];
     if (!hub.live) continue;
-    if (hubs > 1) link_s[region] = FollowS(bytes * Skew(run, config_.stripes), hub.bytes_per_s);
+    if (hubs > 1) link_s[region] = FollowS(bytes, hub.bytes_per_s);
     tokens_[region] = hub.tokens_per_s > 0 ? hub.tokens_per_s : typical_tokens;
     const bool gets_room = due_room[region] && behind < hubs && rooms_[region].granted();
     double pace = CatchUpPace(run, hub);

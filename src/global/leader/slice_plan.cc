@@ -26,8 +26,8 @@ std::vector<std::uint32_t> CountShards(Owners plan, std::size_t regions) {
 }
 
 // Gives each shard in turn to the hub that would then finish first.
-std::vector<std::uint32_t> Quotas(std::uint32_t shards, std::span<const double> rates,
-                                  std::uint32_t hubs) {
+SlicePlan Turns(std::uint32_t shards, std::span<const double> rates, std::uint32_t hubs) {
+  SlicePlan turns;
   std::vector<std::uint32_t> quotas(rates.size());
   for (std::uint32_t dealt = 0; dealt < shards; ++dealt) {
     std::size_t best = rates.size();
@@ -42,8 +42,9 @@ std::vector<std::uint32_t> Quotas(std::uint32_t shards, std::span<const double> 
     }
     HW_CHECK(best < rates.size());
     ++quotas[best];
+    turns.emplace_back(best);
   }
-  return quotas;
+  return turns;
 }
 
 // Shards travel in order, so each owner's are spread evenly over the vector: all links then stay
@@ -73,34 +74,42 @@ SlicePlan Spread(Owners previous, std::uint32_t shards, const std::vector<std::u
 
 }  // namespace
 
-double SecondsPerByte(const SlicePlan& plan, std::span<const double> rates, std::uint32_t hubs,
-                      std::uint32_t stripes) {
-  const auto shards = static_cast<std::uint32_t>(plan.size());
+double SecondsPerByte(const SlicePlan& plan, std::span<const double> rates, std::uint32_t hubs) {
+  const std::vector<std::uint32_t> counts = CountShards(plan, rates.size());
   double worst = 0;
-  for (StripeId stripe = 0; stripe < stripes; ++stripe) {
-    const Owners owners = ShardsOfStripe(shards, stripe, stripes).Of(plan);
-    const std::vector<std::uint32_t> counts = CountShards(owners, rates.size());
-    const auto own = static_cast<double>(owners.size());
-    for (std::size_t region = 0; region < rates.size(); ++region) {
-      if (counts[region] == 0) continue;
-      if (rates[region] <= 0) return std::numeric_limits<double>::infinity();
-      const double bytes = Load(counts[region] / own, hubs) * (own * stripes / shards);
-      worst = std::max(worst, bytes / rates[region]);
-    }
+  for (std::size_t region = 0; region < rates.size(); ++region) {
+    if (counts[region] == 0) continue;
+    if (rates[region] <= 0) return std::numeric_limits<double>::infinity();
+    const double bytes = Load(counts[region] / static_cast<double>(plan.size()), hubs);
+    worst = std::max(worst, bytes / rates[region]);
   }
   return worst;
 }
 
 SlicePlan DealShards(const SlicePlan& previous, std::uint32_t shards, std::span<const double> rates,
                      std::uint32_t hubs, std::uint32_t stripes) {
+  const SlicePlan turns = Turns(shards, rates, hubs);
   SlicePlan plan;
   for (StripeId stripe = 0; stripe < stripes; ++stripe) {
     const Range range = ShardsOfStripe(shards, stripe, stripes);
-    const auto count = static_cast<std::uint32_t>(range.count);
     const Owners before = previous.size() == shards ? range.Of(previous) : Owners();
-    std::ranges::copy(Spread(before, count, Quotas(count, rates, hubs)), std::back_inserter(plan));
+    std::ranges::copy(Spread(before, static_cast<std::uint32_t>(range.count),
+                             CountShards(range.Of(turns), rates.size())),
+                      std::back_inserter(plan));
   }
   return plan;
+}
+
+std::vector<double> LoadsOfStripes(std::span<const RegionId> plan, RegionId region,
+                                   std::uint32_t hubs, std::uint32_t stripes) {
+  std::vector<double> loads(stripes, 1);
+  for (StripeId stripe = 0; stripe < stripes && plan.size() >= stripes; ++stripe) {
+    const Owners owners =
+        ShardsOfStripe(static_cast<std::uint32_t>(plan.size()), stripe, stripes).Of(plan);
+    loads[stripe] = static_cast<double>(std::ssize(owners) + std::ranges::count(owners, region) *
+                                                                 (std::max(hubs, 2U) - 2));
+  }
+  return loads;
 }
 
 }  // namespace headwater

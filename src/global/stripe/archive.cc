@@ -55,8 +55,8 @@ Parcel ShardParcel(RegionId to, const PayloadId& id, std::uint32_t shard, Blob b
   return {.header = header.SerializeAsString(),
           .body = std::move(body),
           .lane = fetched ? Lane::kCatchUp : Lane::kLive,
-          .order = ParcelOrder(id.version, shard, /*piece=*/false),
-          .group = fetched ? 0 : SliceGroup(id.name, to)};
+          .order = SliceOrder(id.version, shard),
+          .group = fetched ? FetchGroup(id.name, to) : SliceGroup(id.name, to)};
 }
 
 Digest DigestOfWeights(ByteView shard) { return DigestOf(shard.first(shard.size() / 2)); }
@@ -249,6 +249,8 @@ void Archive::Fail(const Digest& name, std::uint64_t generation, const Error& er
 
 void Archive::Serve(RegionId to, const proto::WantShards& want) {
   if (std::cmp_greater(want.shards_size(), kMostShards)) return;
+  // A request for no shards withdraws the earlier ones.
+  if (want.shards().empty()) return context_.wan.Cancel(FetchGroup(FromProto(want.name()), to));
   const Entry* entry = Find(FromProto(want.name()));
   proto::HubMessage reply;
   for (const std::uint32_t shard : want.shards()) {

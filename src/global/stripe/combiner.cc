@@ -284,8 +284,14 @@ std::optional<double> Combiner::RemainingS(std::uint64_t version) const {
   for (const auto& [name, task] : tasks_) {
     const Archive::Entry* entry = archive_.Find(name);
     if (!task.open || task.step.version != version || entry == nullptr) continue;
-    const double arrived = entry->id.shards - entry->missing;
-    return ToSeconds(context_.now() - task.began_at) * entry->missing / std::max(1.0, arrived);
+    // Pieces come before their slices, and the link brings the two together at an even pace.
+    const auto owned = static_cast<double>(std::ranges::count(task.cut.owners(), context_.self));
+    double missing = entry->missing;
+    for (const proto::DeltaId& delta : task.cut.deltas()) {
+      missing += static_cast<double>(MissingPieces(FromProto(delta), task.cut.owners()).size());
+    }
+    const double arrived = entry->id.shards + owned * task.cut.deltas_size() - missing;
+    return ToSeconds(context_.now() - task.began_at) * missing / std::max(1.0, arrived);
   }
   return std::nullopt;
 }

@@ -41,6 +41,7 @@ void Fetcher::Pursue(const std::vector<WantedPayload>& wanted) {
   if (wanted.empty() && wanted_.empty()) return;
   wanted_.clear();
   for (const WantedPayload& each : wanted) wanted_.try_emplace(each.id.name, each);
+  WithdrawNeedless();
   for (Peer& peer : peers_) Expire(peer);
   if (archive_.failing()) return;
   // Hubs begin with different peers, so that they don't all lean on one.
@@ -86,6 +87,21 @@ bool Fetcher::DropIfWrong(const proto::PayloadRef& payload) {
   if (entry == nullptr || !entry->sealed || archive_.Holds(payload)) return false;
   archive_.SetAside(name);
   return true;
+}
+
+// The payload may have come from a site or from another machine of the region.
+void Fetcher::WithdrawNeedless() const {
+  for (RegionId region = 0; region < context_.regions(); ++region) {
+    std::set<Digest> names;
+    for (const auto& [shard, request] : peers_[region].asked) {
+      if (!wanted_.contains(shard.first) && archive_.Sealed(shard.first)) names.insert(shard.first);
+    }
+    for (const Digest& name : names) {
+      proto::HubMessage none;
+      *none.mutable_want_shards()->mutable_name() = ToProto(name);
+      context_.Send(region, none);
+    }
+  }
 }
 
 void Fetcher::Expire(Peer& peer) {

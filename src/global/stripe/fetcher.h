@@ -49,6 +49,7 @@ class Fetcher {
   };
 
   bool DropIfWrong(const proto::PayloadRef& payload);
+  void WithdrawNeedless() const;
   void Expire(Peer& peer);
   void Resize(Peer& peer, const Request& answered) const;
   [[nodiscard]] bool Asked(const ShardName& shard) const;

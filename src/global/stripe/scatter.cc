@@ -64,10 +64,11 @@ void Scatter::Send(const DeltaId& id, const Outgoing& delta, std::uint32_t shard
   proto::ParcelHeader header;
   *header.mutable_delta() = ToProto(id);
   header.set_shard(shard);
-  context_.wan.Send(owner, Parcel{.header = header.SerializeAsString(),
-                                  .body = delta.pieces[shard],
-                                  .order = ParcelOrder(delta.aimed_version, shard, /*piece=*/true),
-                                  .group = PieceGroup(id.sequence, owner)});
+  context_.wan.Send(owner,
+                    Parcel{.header = header.SerializeAsString(),
+                           .body = delta.pieces[shard],
+                           .order = PieceOrder(delta.aimed_version, shard, context_.regions()),
+                           .group = PieceGroup(id.sequence, owner)});
 }
 
 }  // namespace headwater

@@ -36,16 +36,26 @@ struct StripeContext {
 
 // A parcel's place in its lane. Pieces and slices take turns shard by shard, so that a link carries
 // a version's scatter and its broadcast at the same time.
-inline std::uint64_t ParcelOrder(std::uint64_t version, std::uint32_t shard, bool piece) {
-  return (version << 20U) + (std::uint64_t{shard} << 1U) + (piece ? 1 : 0);
+inline std::uint64_t SliceOrder(std::uint64_t version, std::uint32_t shard) {
+  return (version << 20U) + (1U << 19U) + shard;
+}
+// Pieces lead by a few shards of each owner. Otherwise links idle at a version's end, while the
+// last slices wait for their pieces.
+inline std::uint64_t PieceOrder(std::uint64_t version, std::uint32_t shard, std::uint32_t hubs) {
+  constexpr std::uint64_t kLeadForEachHub = 3;
+  return SliceOrder(version, shard) - kLeadForEachHub * hubs;
 }
 
-// The groups that parcels are cancelled by: a step's slices, or a delta's pieces, for one hub.
+// The groups that parcels are cancelled by: a step's slices, a delta's pieces, or the shards of a
+// payload that were asked for. Each is for one hub.
 inline std::uint64_t SliceGroup(const Digest& step, RegionId to) {
-  return ((((step.high << 32U) + step.low) << 8U) + to) << 1U;
+  return ((((step.high << 32U) + step.low) << 8U) + to) << 2U;
 }
 inline std::uint64_t PieceGroup(std::uint64_t sequence, RegionId owner) {
-  return (((sequence << 16U) + owner) << 1U) + 1;
+  return (((sequence << 16U) + owner) << 2U) + 1;
+}
+inline std::uint64_t FetchGroup(const Digest& payload, RegionId to) {
+  return SliceGroup(payload, to) + 2;
 }
 
 }  // namespace headwater
