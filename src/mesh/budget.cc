@@ -13,7 +13,11 @@ constexpr double kBulkSpanShare = 0.988;
 constexpr double kUrgentSpanShare = 0.995;
 // Whatever is expected, there must be room for something.
 constexpr double kMostReserved = 0.5;
-constexpr double kDepthS = 0.015;  // Rides out a thread that wakes late.
+constexpr Duration kLateWake = 11ms;
+// Waking costs far more than a chunk does, and a thin link has tokens for few chunks a second.
+constexpr double kBytesWorthAWake = 3000;
+constexpr Duration kShortestNap = 4ms;
+constexpr Duration kLongestNap = 40ms;
 constexpr double kUrgentDebtBytes = 16 << 10;
 constexpr Duration kBinWidth = 5ms;
 
@@ -32,7 +36,8 @@ void Budget::Change(double budget_bytes_per_s) {
 }
 
 void Budget::Advance(Instant now, double link_bytes_per_s, Duration lead) {
-  depth_bytes_ = link_bytes_per_s * kDepthS;
+  nap_ = std::clamp(FromSeconds(kBytesWorthAWake / link_bytes_per_s), kShortestNap, kLongestNap);
+  depth_bytes_ = link_bytes_per_s * ToSeconds(nap_ + kLateWake);
   tokens_ = std::min(depth_bytes_, tokens_ + kPaceShare * link_bytes_per_s * ToSeconds(now - now_));
   now_ = now;
   for (std::deque<Bin>* bins : {&bins_, &later_bins_}) {

@@ -28,6 +28,9 @@ class Budget {
   // The same for small messages, which may run a little ahead.
   [[nodiscard]] bool AllowsUrgent() const;
 
+  // How long a sender may sleep, and lose no tokens.
+  [[nodiscard]] Duration nap() const { return nap_; }
+
   void Allow(double bytes) { tokens_ -= bytes; }
   void See(double bytes);
   void Spend(double bytes) {
@@ -46,6 +49,7 @@ class Budget {
   };
 
   double span_bytes_;
+  Duration nap_{};
   double depth_bytes_ = 0;
   double tokens_ = 0;
   Instant now_;

@@ -13,7 +13,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxInboundConnections = 128;
-constexpr Duration kBusyTick = 4ms;
 constexpr Duration kWarningGap = 5s;
 // A removed region has this long to get its last work into a version.
 constexpr Duration kTimeToLeave = 120s;
@@ -125,7 +124,7 @@ void Sessions::Handle(const std::function<void()>& event) {
   event();
   traffic_.Pump();
   outputs_.on_link(traffic_.link());
-  WakeBy(traffic_.waiting() ? std::min(poll_at_, now_ + kBusyTick) : poll_at_);
+  WakeBy(traffic_.waiting() ? std::min(poll_at_, now_ + traffic_.nap()) : poll_at_);
 }
 
 void Sessions::WakeBy(Instant at) {

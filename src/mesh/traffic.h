@@ -92,6 +92,8 @@ class Traffic {
 
   // Whether Pump has work that only time holds back.
   [[nodiscard]] bool waiting() const;
+  // How soon Pump is then due again.
+  [[nodiscard]] Duration nap() const { return egress_.nap(); }
   [[nodiscard]] LinkState link() const;
   // An equal share.
   [[nodiscard]] double budget_bytes_per_s() const { return peers_[self_].budget_bytes_per_s; }
