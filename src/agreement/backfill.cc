@@ -2,28 +2,33 @@
 
 #include <algorithm>
 
-#include "agreement/timing.h"
-
 namespace headwater::paxos {
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr std::uint64_t kLeastWindow = 32;
-constexpr std::uint64_t kMostWindow = 32 * kChapterEntries;
-// The window grows until answers wait this long, on the link or for either disk.
-constexpr Duration kMostQueued = 200ms;
-constexpr Duration kShortestPatience = 2s;
+constexpr std::uint64_t kMostWindow = 16 * kChapterEntries;
+// A window grows until answers wait this long, for the link's credit or for either disk.
+constexpr Duration kMostQueued = 500ms;
 constexpr Duration kLongestPatience = 16s;
+constexpr std::size_t kMostDrafts = 40;
 
 }  // namespace
 
-Backfill::Backfill(Acceptor& acceptor)
-    : acceptor_(acceptor),
-      peer_(acceptor.self()),
-      window_(kLeastWindow),
-      patience_(kShortestPatience) {
-  TurnToNextPeer();
+std::uint64_t Backfill::Source::room() const {
+  std::uint64_t on_the_way = 0;
+  for (const auto& [first, request] : requests) on_the_way += request.count;
+  // A request for less would cost a message and gain little.
+  return on_the_way >= window ? 0 : std::max(window - on_the_way, window / 4);
+}
+
+void Backfill::Source::Pace(const Request& answered, Instant now) {
+  const Duration took = now - answered.sent_at;
+  quickest = std::min(quickest, took);
+  window = took < quickest + kMostQueued ? window + answered.count
+                                         : window - std::min(window, answered.count) / 2;
+  window = std::clamp(window, kLeastWindow, kMostWindow);
 }
 
 void Backfill::Hurry(std::uint64_t chapter) {
@@ -31,14 +36,13 @@ void Backfill::Hurry(std::uint64_t chapter) {
 }
 
 void Backfill::OnEntries(RegionId from, const Message::Entries& entries, Instant now) {
-  if (!entries.snapshot().empty()) peer_ = from;
   if (entries.stored_from() == 0) return;
-  const auto request =
-      from == peer_ ? requests_.extract(entries.stored_from()) : decltype(requests_)::node_type();
-  if (request) {
-    Pace(request.mapped(), now);
+  Source& source = sources_.try_emplace(from, Source{.window = kLeastWindow}).first->second;
+  if (entries.stored().empty()) return;
+  if (const auto request = source.requests.extract(entries.stored_from())) {
+    source.Pace(request.mapped(), now);
   } else {
-    patience_ = std::min(2 * patience_, kLongestPatience);  // That peer was slow, and not gone.
+    patience_ = std::min(2 * patience_, kLongestPatience);
   }
   const auto draft = drafts_.find(acceptor_.ledger().ChapterOf(entries.stored_from()));
   if (draft == drafts_.end()) return;
@@ -51,82 +55,97 @@ void Backfill::OnEntries(RegionId from, const Message::Entries& entries, Instant
   Finish(draft->first, now);
 }
 
-void Backfill::Pace(const Request& answered, Instant now) {
-  const Duration took = now - answered.sent_at;
-  quickest_ = std::min(quickest_, took);
-  window_ = took < quickest_ + kMostQueued ? window_ + answered.count
-                                           : window_ - std::min(window_, answered.count) / 2;
-  window_ = std::clamp(window_, kLeastWindow, kMostWindow);
-  patience_ = std::clamp(4 * took, kShortestPatience, kLongestPatience);
-}
-
 void Backfill::Finish(std::uint64_t chapter, Instant now) {
-  Draft& draft = drafts_.at(chapter);
-  if (std::ranges::count(draft.entries, "") > 0) return;
-  const Status filled = acceptor_.Fill(chapter, draft.entries);
-  if (filled.ok()) {
-    drafts_.erase(chapter);
+  const std::vector<std::string>& entries = drafts_.at(chapter).entries;
+  if (std::ranges::count(entries, "") > 0) return;
+  if (acceptor_.Fill(chapter, entries).ok()) {
     urgent_.erase(chapter);
-    return;
+  } else {
+    store_at_ = now + kFetchTimeout;
+    sources_.clear();
   }
-  ask_at_ = now + kFetchTimeout;
-  if (filled.error().code == ErrorCode::kInvalid) std::ranges::fill(draft.entries, "");
-}
-
-void Backfill::TurnToNextPeer() {
-  peer_ = (peer_ + 1) % acceptor_.regions();
-  if (peer_ == acceptor_.self()) peer_ = (peer_ + 1) % acceptor_.regions();
-  requests_.clear();
-  for (auto& [chapter, draft] : drafts_) draft.asked_up_to = 0;
-  window_ = kLeastWindow;
-  quickest_ = Duration::max();
+  drafts_.erase(chapter);
 }
 
 void Backfill::Advance(Instant now) {
   const std::set<std::uint64_t>& lacked = acceptor_.ledger().lacked_chapters();
-  if (lacked.empty() || now < ask_at_) return;
-  if (std::ranges::any_of(requests_,
-                          [&](const auto& each) { return now > each.second.sent_at + patience_; }))
-    TurnToNextPeer();
+  if (lacked.empty() || now < store_at_) return;
+  Probe(now);
+  ReleaseDrafts(now);
   has_link_ = has_link_ || (acceptor_.host().Informed() && acceptor_.Holds(nullptr));
   std::vector<std::uint64_t> chapters(urgent_.rbegin(), urgent_.rend());
   if (has_link_) chapters.insert(chapters.end(), lacked.rbegin(), lacked.rend());
-  for (const std::uint64_t chapter : chapters) {
-    if (lacked.contains(chapter) && !Pursue(chapter, now)) return;
+  for (RegionId peer = 0; peer < acceptor_.regions(); ++peer) {
+    for (const std::uint64_t chapter : chapters) {
+      if (!sources_.contains(peer) || sources_.at(peer).room() == 0) break;
+      if (lacked.contains(chapter)) Pursue(peer, chapter, now);
+    }
   }
-  if (!requests_.empty() || drafts_.empty()) return;
-  // This peer has given all that it has.
-  TurnToNextPeer();
-  ask_at_ = now + kHeartbeat;
 }
 
-bool Backfill::Pursue(std::uint64_t chapter, Instant now) {
-  std::uint64_t on_the_way = 0;
-  for (const auto& [first, request] : requests_) on_the_way += request.count;
-  if (on_the_way >= window_) return false;
-  // A request for less would cost a message and gain little.
-  const std::uint64_t most = std::max(window_ - on_the_way, window_ / 4);
-  if (!drafts_.contains(chapter))
-    drafts_[chapter].entries = acceptor_.ledger().ReadChapter(chapter);
-  if (drafts_.at(chapter).asked_up_to == 0) Finish(chapter, now);
-  if (now < ask_at_) return false;
-  if (!drafts_.contains(chapter)) return true;
-  auto& [entries, place] = drafts_.at(chapter);
-  while (on_the_way < window_) {
-    while (place < entries.size() && !entries[place].empty()) ++place;
-    if (place == entries.size()) return true;
-    const std::uint64_t first = chapter * entries.size() + place + 1;
-    Request& request = requests_[first] = {.sent_at = now};
-    for (; place < entries.size() && entries[place].empty() && request.count < most; ++place)
-      ++request.count;
-    on_the_way += request.count;
-    Message message;
-    message.mutable_fetch()->set_first_index(first);
-    message.mutable_fetch()->set_count(request.count);
-    message.mutable_fetch()->set_stored(true);
-    if (peer_ != acceptor_.self()) acceptor_.Send(peer_, message);
+// A peer that is down would hold a chapter up, so each must first answer a request for nothing.
+void Backfill::Probe(Instant now) {
+  std::erase_if(sources_, [&](const auto& source) {
+    return std::ranges::any_of(source.second.requests, [&](const auto& request) {
+      return now > request.second.sent_at + patience_;
+    });
+  });
+  if (now < probe_at_) return;
+  probe_at_ = now + kFetchTimeout;
+  for (RegionId peer = 0; peer < acceptor_.regions(); ++peer) {
+    if (peer != acceptor_.self() && !sources_.contains(peer)) Ask(peer, 1, 0);
   }
-  return false;
+}
+
+void Backfill::ReleaseDrafts(Instant now) {
+  for (auto& [chapter, draft] : drafts_) {
+    if (!draft.source) continue;
+    if (const auto source = sources_.find(*draft.source); source != sources_.end()) {
+      const std::uint64_t size = draft.entries.size();
+      const auto& requests = source->second.requests;
+      if (draft.asked_up_to < size ||
+          requests.upper_bound(chapter * size) != requests.upper_bound((chapter + 1) * size)) {
+        continue;
+      }
+      draft.lacked_until[source->first] = now + kFetchTimeout;
+    }
+    draft.source.reset();
+    draft.asked_up_to = 0;
+  }
+}
+
+void Backfill::Pursue(RegionId peer, std::uint64_t chapter, Instant now) {
+  if (!drafts_.contains(chapter)) {
+    if (drafts_.size() >= kMostDrafts && !urgent_.contains(chapter)) return;
+    drafts_[chapter].entries = acceptor_.ledger().ReadChapter(chapter);
+    Finish(chapter, now);
+    if (!drafts_.contains(chapter)) return;
+  }
+  auto& [entries, asked_of, place, lacked_until] = drafts_.at(chapter);
+  if (asked_of.value_or(peer) != peer || now < lacked_until[peer]) return;
+  // Peers take turns, so that those which lack an entry can't keep out one that has it.
+  for (const auto& [other, source] : sources_) {
+    if (!asked_of && lacked_until[other] < lacked_until[peer]) return;
+  }
+  asked_of = peer;
+  Source& source = sources_.at(peer);
+  for (std::uint64_t room = source.room(); room > 0; room = source.room()) {
+    while (place < entries.size() && !entries[place].empty()) ++place;
+    if (place == entries.size()) return;
+    const std::uint64_t first = chapter * entries.size() + place + 1;
+    Request& request = source.requests[first] = {.sent_at = now};
+    for (; place < entries.size() && entries[place].empty() && request.count < room; ++place)
+      ++request.count;
+    Ask(peer, first, request.count);
+  }
+}
+
+void Backfill::Ask(RegionId peer, std::uint64_t first_index, std::uint64_t count) {
+  Message message;
+  message.mutable_fetch()->set_first_index(first_index);
+  message.mutable_fetch()->set_count(count);
+  message.mutable_fetch()->set_stored(true);
+  acceptor_.Send(peer, message);
 }
 
 }  // namespace headwater::paxos

@@ -7,6 +7,8 @@ namespace headwater::paxos {
 namespace {
 
 constexpr Duration kLongestSnapshotTimeout = std::chrono::seconds(16);
+constexpr std::uint32_t kGrowth = 4;  // Of batches that come quickly.
+constexpr std::uint64_t kFewEntries = 32;
 
 }  // namespace
 
@@ -15,11 +17,11 @@ LedgerSync::LedgerSync(Acceptor& acceptor)
 
 void LedgerSync::OnMessage(RegionId from, const Message& message, Instant now) {
   sizes_[from] = message.ledger_size();
-  if (!message.entries().snapshot().empty()) return Skip(message.entries());
+  if (!message.entries().snapshot().empty()) return Skip(from, message.entries(), now);
   if (message.has_entries()) Take(from, message.entries(), now);
 }
 
-void LedgerSync::Skip(const Message::Entries& entries) {
+void LedgerSync::Skip(RegionId from, const Message::Entries& entries, Instant now) {
   // It may answer an earlier process, which had another disk.
   if (entries.after() != acceptor_.ledger().head().low) return;
   const Status skipped =
@@ -28,6 +30,7 @@ void LedgerSync::Skip(const Message::Entries& entries) {
     reads_snapshots_ = skipped.error().code != ErrorCode::kInvalid;
     return;
   }
+  SizeNextBatch(from, now);
   asked_.reset();
   snapshot_timeout_ = kFetchTimeout;
 }
@@ -43,13 +46,19 @@ void LedgerSync::Take(RegionId from, const Message::Entries& entries, Instant no
     acceptor_.Learn(chosen);
   }
   if (acceptor_.ledger().size() == before) return;
-  // Batches grow while they come quickly.
-  const bool goes_on = asked_ && sizes_[from] > acceptor_.ledger().size();
-  const bool quick = now < asked_at_ + kFetchTimeout / 2;
-  batch_bytes_ = goes_on ? std::min(batch_bytes_ * (quick ? 2 : 1), kMostBatchBytes) : kBatchBytes;
+  if (asked_) SizeNextBatch(from, now);
   asked_.reset();
   // A damaged ledger may be shorter than this one, and yet have its next entry.
   if (acceptor_.mending()) sizes_[from] = UINT64_MAX;
+}
+
+void LedgerSync::SizeNextBatch(RegionId from, Instant now) {
+  if (sizes_[from] <= acceptor_.ledger().size()) {
+    batch_bytes_ = kBatchBytes;
+    bulk_is_slow_ = false;
+  } else if (!bulk_is_slow_ && now < asked_at_ + kFetchTimeout) {
+    batch_bytes_ = std::min(kGrowth * batch_bytes_, kMostBatchBytes);
+  }
 }
 
 void LedgerSync::Advance(bool leaderless, Instant now) {
@@ -61,7 +70,7 @@ void LedgerSync::Advance(bool leaderless, Instant now) {
     if (probed_ != acceptor_.self()) Ask(probed_);
   }
   if (asked_ && now < asked_at_ + timeout_) return;
-  if (asked_) batch_bytes_ = kBatchBytes;
+  if (asked_ && std::exchange(batch_bytes_, kBatchBytes) > kBatchBytes) bulk_is_slow_ = true;
   asked_.reset();
 
   // A random choice, since a peer that can be heard may be unable to hear.
@@ -76,6 +85,9 @@ void LedgerSync::Advance(bool leaderless, Instant now) {
   const bool snapshot = WantsSnapshot(peer);
   if (snapshot) snapshot_timeout_ = std::min(2 * snapshot_timeout_, kLongestSnapshotTimeout);
   timeout_ = snapshot ? snapshot_timeout_ : kFetchTimeout;
+  // A few entries are no bulk, however much is asked for.
+  if (batch_bytes_ > kBatchBytes && sizes_[peer] > acceptor_.ledger().size() + kFewEntries)
+    timeout_ = std::max<Duration>(timeout_, kGrowth * kFetchTimeout);
   Ask(peer, snapshot);
 }
 

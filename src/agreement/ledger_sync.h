@@ -21,7 +21,8 @@ class LedgerSync {
   void Advance(bool leaderless, Instant now);
 
  private:
-  void Skip(const Message::Entries& entries);
+  void Skip(RegionId from, const Message::Entries& entries, Instant now);
+  void SizeNextBatch(RegionId from, Instant now);
   void Take(RegionId from, const Message::Entries& entries, Instant now);
   [[nodiscard]] bool WantsSnapshot(RegionId peer) const;
   void Ask(RegionId peer, bool snapshot = false);
@@ -33,6 +34,7 @@ class LedgerSync {
   Duration timeout_ = kFetchTimeout;
   Duration snapshot_timeout_ = kFetchTimeout;  // It grows, for a link that takes long over one.
   std::uint32_t batch_bytes_ = kBatchBytes;
+  bool bulk_is_slow_ = false;  // Until the ledger has caught up.
   bool reads_snapshots_ = true;
   Instant probed_at_;
   RegionId probed_;

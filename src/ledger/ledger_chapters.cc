@@ -25,8 +25,8 @@ inline HW_FIELDS(LedgerTip, a, b, c, d, e, f, g, h, i, j);
 void Ledger::MakeSnapshot() {
   std::erase_if(landmarks_,
                 [this](const auto& each) { return !IsLandmark(each.second.version.value()); });
-  const std::ranges::subrange packed(recent_.cend() - static_cast<std::ptrdiff_t>(packed_entries()),
-                                     recent_.cend());
+  const std::vector packed(recent_.cend() - static_cast<std::ptrdiff_t>(packed_entries()),
+                           recent_.cend());
   snapshot_ = {size(), Pack(kSnapshotForm, state_, packed, landmarks_)};
 }
 

@@ -30,8 +30,9 @@ void Backlog::OnAsked(const proto::WantShards& want) {
 }
 
 void Backlog::OnAgreement(const proto::AgreementMessage& message) {
-  if (message.fetch().stored()) serving_until_ = std::max(serving_until_, context_.now() + kLinger);
-  if (message.entries().stored_from() != 0) fetching_until_ = context_.now() + kLinger / 4;
+  if (message.fetch().stored() && message.fetch().count() > 0)
+    serving_until_ = std::max(serving_until_, context_.now() + kLinger);
+  if (!message.entries().stored().empty()) fetching_until_ = context_.now() + kLinger / 4;
 }
 
 void Backlog::Describe(proto::StripeReport& report) const {
