@@ -31,16 +31,39 @@ byte witnessed[OTHERS];  /* In memory. Zero for none. */
 bool worker[OTHERS];
 byte stamps = 1;
 byte acted;              /* The writes that anyone has been told of. */
+byte learned;            /* The newest write, if it only added a chosen entry. */
+byte vacant;             /* Stripes that have no worker. */
 bool running = true;
 bool trusted = true;     /* It was vouched for, or has recovered. */
 hidden byte x, count;
 
 inline assign(to, from) { to.stamp = from.stamp; to.previous = from.previous; to.holds = from.holds }
 
-/* The disk, then each worker, and only then the message. The head may die anywhere between. */
-inline write() {
+inline store() {
   stamps++;
-  disk.previous = disk.stamp; disk.stamp = stamps; disk.holds = disk.holds | BIT(stamps);
+  disk.previous = disk.stamp; disk.stamp = stamps; disk.holds = disk.holds | BIT(stamps)
+}
+
+/* A chosen entry waits for no worker, and each may get its stamp late or never. */
+inline learn() { store(); learned = stamps }
+
+/* Rule: a hub shows an entry's version only once every stripe has applied it, after its stamp. */
+inline serve() {
+  count = 0;
+  for (x : 0 .. OTHERS - 1) { count = count + (worker[x] && witnessed[x] == learned) }
+#ifdef SHOWS_EARLY
+  count = WORKERS;
+#endif
+  if
+  :: count == WORKERS -> acted = acted | BIT(learned)
+  :: else
+  fi
+}
+
+/* A promise or a vote: the disk, then each worker, and only then the message. The head may die
+ * anywhere between. */
+inline write() {
+  store(); learned = 0;
   for (m : 0 .. OTHERS - 1) {
     if
     /* Rule: a head that doesn't trust its disk has the workers forget their stamp. */
@@ -58,7 +81,14 @@ inline write() {
     fi
   }
   if
+  /* Rule: nor does it count while a stripe has no worker. */
+#ifdef VOTES_SHORT
   :: running -> acted = acted | BIT(stamps)
+#else
+  :: running && vacant == 0 -> acted = acted | BIT(stamps)
+#endif
+  /* It then waits for a new worker, and counts as a chosen entry does. */
+  :: running && vacant > 0 -> learned = stamps
   :: running = false
   fi
 }
@@ -71,7 +101,7 @@ inline start() {
   }
   trusted = count >= NEEDED;
   assert(!trusted || (acted & ~disk.holds) == 0);
-  running = true
+  running = true; learned = 0
 }
 
 /* Machine m becomes the head. If it was a worker, the old head takes its place. */
@@ -91,7 +121,7 @@ inline rival_writes() {
 }
 
 init {
-  byte m, n;
+  byte m;
   d_step {
     disk.stamp = 1; assign(copy, disk);
     for (m : 0 .. WORKERS - 1) { worker[m] = true; witnessed[m] = 1 }
@@ -101,23 +131,25 @@ init {
   :: atomic {
        if
        :: running && stamps < WRITES -> write()
+       :: running && stamps < WRITES -> learn()
+       :: running && trusted && learned > 0 -> d_step { serve() }
+       :: running && trusted ->                                                     /* A stamp arrives. */
+          select (m : 0 .. OTHERS - 1); witnessed[m] = (worker[m] -> disk.stamp : witnessed[m])
        :: running && !trusted -> disk.holds = disk.holds | acted; trusted = true;  /* Recovery. */
           if :: stamps < WRITES -> write() :: else -> running = false fi
        :: running -> running = false
-       :: !running -> d_step { start() }
+       :: !running && vacant == 0 -> d_step { start() }
        :: assign(copy, disk)
        :: !running -> assign(disk, copy)
        :: select (m : 0 .. OTHERS - 1); witnessed[m] = 0                            /* A reboot. */
-       :: !running ->                /* A spare replaces a worker, which may not learn of it. */
-          select (m : 0 .. OTHERS - 1); select (n : 0 .. OTHERS - 1);
-          if
-          :: worker[m] && !worker[n] -> worker[m] = false; worker[n] = true
-          :: else
-          fi
-       :: !running && SPARES > 0 && stamps < WRITES ->
+       :: select (m : 0 .. OTHERS - 1);          /* A worker is lost, and may not learn of it. */
+          vacant = vacant + worker[m]; worker[m] = false
+       :: vacant > 0 ->                          /* It returns, or a spare replaces it. */
+          select (m : 0 .. OTHERS - 1); vacant = vacant - !worker[m]; worker[m] = true
+       :: !running && vacant == 0 && SPARES > 0 && stamps < WRITES ->
           select (m : 0 .. OTHERS - 1); skip; d_step { rival_writes() }
        fi;
-       m = 0; n = 0
+       m = 0
      }
   od
 }

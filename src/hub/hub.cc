@@ -38,7 +38,7 @@ constexpr std::string_view kGaveUpFile = "gave-up";
 struct Gathering {
   Assignment assignment;
   std::unique_ptr<Lobby> lobby;
-  std::unique_ptr<Store> store;
+  Belongings own;
   JournalContents journal;
   std::unique_ptr<WorkerLinks> links;  // At the head.
   std::optional<Peers::Offer> head;    // At a worker.
@@ -173,8 +173,8 @@ class Machine final : public Hub {
     }
     auto store = disk_.OpenStore(assignment.stripe);
     HW_TRY(store);
-    gathering.store = *std::move(store);
-    const JournalContents& journal = gathering.journal = gathering.store->TakeContents();
+    gathering.own.store = *std::move(store);
+    const JournalContents& journal = gathering.journal = gathering.own.store->TakeContents();
     if (journal.trust == DiskTrust::kFormatted) DrainMark::Remove(options_.runtime_dir);
     // The first entries only grant incarnations, but a mistake shows before any of them.
     const bool new_run = journal.trust != DiskTrust::kNone && journal.manifests.empty() &&
@@ -201,11 +201,11 @@ class Machine final : public Hub {
   }
 
   void Do(LifeCycle::Start /*start*/) {
-    auto& [assignment, lobby, store, journal, links, head] = gathering_.value();
+    auto& [assignment, lobby, own, journal, links, head] = gathering_.value();
     lobby.reset();
     auto started =
-        head ? StartWorker(assignment, std::move(store), *std::move(head))
-             : StartHead(assignment, std::move(store), std::move(journal), std::move(links));
+        head ? StartWorker(assignment, std::move(own), *std::move(head))
+             : StartHead(assignment, std::move(own.store), std::move(journal), std::move(links));
     gathering_.reset();
     if (!started.ok()) return Fail(started.error());
     {
@@ -223,12 +223,22 @@ class Machine final : public Hub {
     if (host_ != nullptr) host_->Leave();
   }
 
-  void Do(LifeCycle::Close /*close*/) {
-    std::unique_lock lock(mutex_);
-    const std::unique_ptr<StripeHost> ending = std::move(host_);
-    lock.unlock();
+  std::unique_ptr<StripeHost> TakeHost() {
     peers_->OnWan(false);
     peers_->OnWork(false);
+    const std::scoped_lock lock(mutex_);
+    return std::move(host_);
+  }
+
+  void Do(LifeCycle::Regather /*regather*/) {
+    Gathering& gathering = gathering_.emplace(Gathering{host_->assignment()});
+    gathering.own = TakeHost()->Surrender();
+    gathering.lobby = std::make_unique<Lobby>(gathering.assignment);
+    if (const Status opened = gathering.lobby->Open(); !opened.ok()) Fail(opened.error());
+  }
+
+  void Do(LifeCycle::Close /*close*/) {
+    TakeHost();
     gathering_.reset();
   }
 

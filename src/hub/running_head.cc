@@ -11,9 +11,9 @@
 #include "base/digest.h"
 #include "base/try.h"
 #include "global/head/head.h"
+#include "global/head/idle_region.h"
 #include "hub/drain_mark.h"
 #include "hub/life/head_life.h"
-#include "hub/machines/witnesses.h"
 #include "monitor/ledger_search.h"
 #include "region/site_service.h"
 
@@ -27,52 +27,49 @@ class RunningHead final : private HubView, public StripeHost {
  public:
   RunningHead(const Assignment& assignment, std::unique_ptr<Store> store,
               std::unique_ptr<WorkerLinks> links)
-      : StripeHost(assignment, assignment.options.config, std::move(store), this),
-        links_(std::move(links)),
-        witnesses_(*links_) {}
+      : StripeHost(assignment, assignment.options.config, {std::move(store)}, this),
+        links_(std::move(links)) {}
 
   ~RunningHead() override {
-    for (const auto& [stripe, worker] : links_->workers()) worker.link->Receive(nullptr);
-    witnesses_.Stop();
+    links_->Dismiss();
     Stop();
   }
 
   Status Start(JournalContents journal) {
     const HubOptions& options = assignment().options;
     CallWitnesses(journal);
-    HW_TRY(OpenRegion());
+    HW_TRY(Open());
     head_.emplace(config(),
                   HeadOptions{.self = options.self,
                               .nonce = RandomNonce(),
                               .journal = std::move(journal),
                               .machine = options.has_spares() ? std::optional(options.machine)
                                                               : std::nullopt},
-                  HeadPorts{mesh(), *spdlog::default_logger(), Clock::now, store().journal(),
-                            *region_, std::bind_front(&RunningHead::OrderGlobal, this),
+                  HeadPorts{mesh(), *spdlog::default_logger(), Clock::now, store().journal(), idle_,
+                            std::bind_front(&RunningHead::OrderGlobal, this),
                             [] { return std::time(nullptr); }});
     life_.OnProgress({.votes = head_->agreement().may_vote()});
-    for (const auto& [stripe, worker] : links_->workers()) {
-      worker.link->Receive(std::bind_front(&RunningHead::OnFrame, this, stripe));
-    }
+    Take(links_->crew().TakeTurn().value());
     if (drain_mark_.drained()) Control([this] { head_->Drain(true); });
     Run();
     return {};
   }
 
   std::optional<Ending> Poll() override {
-    for (const auto& [stripe, worker] : links_->workers()) {
-      if (const std::optional<Error> ended = worker.link->ended()) {
-        const std::scoped_lock lock(mutex_);
-        life_.OnLost(stripe, ended->message);
-      }
+    if (const std::optional<Status> renewed = TakeRenewal()) {
+      if (!renewed->ok()) return Ending{"it can't begin a shift: " + renewed->error().message};
+      sites().Serve();
     }
+    MindCrew();
     const HeadLife::Facts facts = Facts();
     std::unique_lock lock(mutex_);
     const HeadLife::Effects effects = life_.OnTick(facts, Clock::now());
+    if (effects.aside && region_) region_->SetAside(*effects.aside);
     lock.unlock();
-    if (effects.aside) region_->SetAside(*effects.aside);
     if (effects.title) Announce(*effects.title);
-    return effects.ending;
+    if (effects.ending || renewing()) return effects.ending;
+    if (const std::optional<Crew::Turn> turn = links_->crew().TakeTurn()) Take(*turn);
+    return std::nullopt;
   }
 
   void Leave() override {
@@ -83,16 +80,70 @@ class RunningHead final : private HubView, public StripeHost {
   }
 
  private:
+  using Links = std::map<StripeId, std::shared_ptr<PeerLink>>;
+  struct Shift {
+    SiteService* region = nullptr;
+    Links links;
+    bool begun = false;  // Otherwise it is the time between two.
+  };
+
+  void MindCrew() {
+    const std::string lacking = links_->Gather();
+    const std::scoped_lock lock(mutex_);
+    if (status_.chosen_version) links_->crew().OnFirstVersion();
+    if (std::exchange(lacking_, lacking) != lacking && !lacking.empty())
+      spdlog::info("{}", lacking);
+  }
+
+  void Take(const Crew::Turn& turn) {
+    if (turn.kind == Crew::Turn::Kind::kEnd) {
+      if (region_) spdlog::warn("the hub has lost a stripe; its other machines keep their models");
+      for (const StripeId stripe : turn.workers) links_->Recall(stripe);
+      return Renew();
+    }
+    Links links;
+    for (const StripeId stripe : turn.workers) links[stripe] = links_->worker(stripe).link;
+    SiteService* region = turn.kind == Crew::Turn::Kind::kBeginWhole ? OpenRegion(links) : nullptr;
+    for (const StripeId stripe : turn.workers)
+      links_->Employ(stripe, std::bind_front(&RunningHead::OnFrame, this, region, stripe));
+    Control([this, region, links] { BeginShift({region, links, true}); });
+    const std::scoped_lock lock(mutex_);
+    life_.OnShiftBegun();
+  }
+
+  void BeginShift(Shift shift) {
+    shift_ = std::move(shift);
+    if (shift_.region == nullptr) return head_->BeginShift(idle_, RandomNonce());
+    shift_.region->SetCaps(config().regions[assignment().options.self].caps);
+    head_->BeginShift(*shift_.region, RandomNonce());
+    shift_.region->Serve();
+  }
+
+  void OnShiftEnds() override {
+    NoteProgress();
+    BeginShift({});
+    const std::scoped_lock lock(mutex_);
+    life_.OnShiftEnded();
+  }
+
+  void OnSitesStopped() override {
+    std::unique_lock lock(mutex_);
+    const std::unique_ptr<SiteService> ending = std::move(region_);
+    lock.unlock();
+  }
+
   HeadLife::Facts Facts() {
     const MeshReport wan = mesh().report();
     const auto is_replica = [&](RegionId id) { return std::ranges::count(replicas_, id) > 0; };
     const auto voters = std::ranges::count_if(wan.voters, is_replica);
     const Stint stint = assignment().peers.stint().value_or(Stint());
+    const std::scoped_lock lock(mutex_);
     return {.stalled = Stall().has_value(),
+            .has_crew = links_->crew().whole(),
             .could_vote = !is_replica(assignment().options.self) ||
                           std::cmp_greater(voters, replicas_.size() / 2),
             .isolated = wan.isolated,
-            .has_sites = region_->view().has_sites,
+            .has_sites = region_ && region_->view().has_sites,
             .claimed = stint.claim.value_or(Claim()).incarnation,
             .outranked_by = wan.outranked_by};
   }
@@ -103,7 +154,7 @@ class RunningHead final : private HubView, public StripeHost {
     Frame frame;
     frame.set_incarnation(title.incarnation);
     frame.set_rank(title.rank);
-    for (const auto& [stripe, worker] : links_->workers()) worker.link->Send(frame);
+    links_->SendToAll(frame);
   }
 
   // Call before anything else is posted to the control thread.
@@ -111,49 +162,54 @@ class RunningHead final : private HubView, public StripeHost {
     const HubOptions& options = assignment().options;
     if (!options.config.regions[options.self].replica) return;
     DiskJournal& journal = store().journal();
+    Witnesses& witnesses = links_->witnesses();
     const std::size_t spares = options.machines().size() - options.config.stripes;
-    if (contents.trust == DiskTrust::kMaybeOld && witnesses_.VouchFor(journal, spares)) {
+    if (contents.trust == DiskTrust::kMaybeOld && witnesses.VouchFor(journal, spares)) {
       spdlog::info("the hub's other machines vouch that this disk is current");
       journal.TrustAsCurrent();
       contents.trust = DiskTrust::kCurrent;
     }
     contents.old_copy = contents.trust == DiskTrust::kMaybeOld &&
-                        (contents.old_copy || witnesses_.KnowOfMore(journal));
+                        (contents.old_copy || witnesses.KnowOfMore(journal));
     Control([&] {
-      journal.SetWitness([&](std::uint64_t stamp) { witnesses_.Tell(stamp, journal.entries()); });
+      journal.SetWitness([&](std::uint64_t stamp, bool binds) {
+        witnesses.Tell(stamp, journal.entries());
+        if (binds) witnesses.Await();
+      });
     });
   }
 
-  Status OpenRegion() {
+  SiteService* OpenRegion(const Links& links) {
     const HubOptions& options = assignment().options;
     SiteService::Options region{.stripe_addresses = {assignment().site_address()},
-                                .send = std::bind_front(&RunningHead::OrderRegion, this),
+                                .send = std::bind_front(&RunningHead::OrderRegion, links),
                                 .wake = [this] { Wake(); },
                                 .fits = options.fits};
-    for (const auto& [stripe, worker] : links_->workers()) {
-      region.stripe_addresses.push_back(options.machines()[worker.machine].site_address);
+    for (const auto& [stripe, link] : links) {
+      region.stripe_addresses.push_back(
+          options.machines()[links_->worker(stripe).machine].site_address);
     }
     for (const MachineConfig& machine : options.machines()) {
       region.site_addresses.push_back(machine.site_address);
     }
-    HW_TRY(Open(region.stripe_addresses));
+    SetAddresses(region.stripe_addresses);
+    const std::scoped_lock lock(mutex_);
     region_ = SiteService::Start(options.config, options.self, sites(), std::move(region));
-    region_->SetCaps(options.live->get()->regions[options.self].caps);
-    region_->Serve();
-    return {};
+    return region_.get();
   }
 
-  void OrderRegion(StripeId to, const proto::RegionOrder& order) {
+  static void OrderRegion(const Links& links, StripeId to, const proto::RegionOrder& order) {
     Frame frame;
     *frame.mutable_region_order() = order;
-    links_->workers().at(to).link->Send(frame);
+    links.at(to)->Send(frame);
   }
 
   void OrderGlobal(StripeId to, const proto::StripeOrders& orders) {
-    if (to == 0) return global().OnOrders(orders);
+    if (to == 0 && shift_.begun) return global()->OnOrders(orders);
+    if (!shift_.links.contains(to)) return;
     Frame frame;
     *frame.mutable_global_orders() = orders;
-    links_->workers().at(to).link->Send(frame);
+    shift_.links.at(to)->Send(frame);
   }
 
   void Report(const proto::StripeReport& report) override { head_->OnStripeReport(0, report); }
@@ -162,12 +218,9 @@ class RunningHead final : private HubView, public StripeHost {
   }
 
   // The region's messages pass the control thread by, so that rounds never wait for the journal.
-  Status OnFrame(StripeId from, Frame frame) {
-    if (frame.has_region_report()) return region_->OnReport(from, frame.region_report());
-    if (frame.has_stamp()) {
-      witnesses_.OnAnswer();
-      return {};
-    }
+  Status OnFrame(SiteService* region, StripeId from, Frame frame) {
+    if (frame.has_region_report() && region != nullptr)
+      return region->OnReport(from, frame.region_report());
     if (frame.has_leaving()) {
       Leave();
       return {};
@@ -183,7 +236,7 @@ class RunningHead final : private HubView, public StripeHost {
 
   void SetRegions(const std::vector<RegionConfig>& regions) override {
     head_->SetRegions(regions);
-    region_->SetCaps(regions[assignment().options.self].caps);
+    if (shift_.region != nullptr) shift_.region->SetCaps(regions[assignment().options.self].caps);
   }
 
   void OnTick() override {
@@ -193,6 +246,14 @@ class RunningHead final : private HubView, public StripeHost {
     head_->OnTick();
     SettleAll();
     if (drain_mark_.EndsWith(head_->incarnation())) head_->Drain(false);
+    if (shift_.region != nullptr) {
+      shift_.region->SetOtherRegions(
+          head_->agreement().ledger().ClaimsBeside(assignment().options.self));
+    }
+    NoteProgress();
+  }
+
+  void NoteProgress() {
     HeadLife::Progress progress{
         .incarnation = head_->incarnation(),
         .whole = whole(),
@@ -203,7 +264,6 @@ class RunningHead final : private HubView, public StripeHost {
         .left = head_->left(),
         .at_rest = head_->at_rest(),
         .estrangement = head_->agreement().outvoted() ? head_->Estrangement() : ""};
-    region_->SetOtherRegions(head_->agreement().ledger().ClaimsBeside(assignment().options.self));
     HubStatus status = ControlStatus();
     const std::scoped_lock lock(mutex_);
     status_ = std::move(status);
@@ -221,25 +281,24 @@ class RunningHead final : private HubView, public StripeHost {
   HubStatus OwnStatus() override {
     std::unique_lock lock(mutex_);
     HubStatus status = status_;
+    if (region_) status.region = region_->status();
+    const std::string lacking = lacking_;
     lock.unlock();
     if (mesh().report().outranked_by != 0) {
       status.waiting_for =
           "the other regions work with another head of this one, which this machine can't hear; "
           "check routes and firewalls for the region's peer_address";
     }
-    const Peers& peers = assignment().peers;
-    if (std::string missing = MissingStripes(peers.holders(), peers.conflict()); !missing.empty()) {
-      status.waiting_for = std::move(missing);
-    }
-    status.machines = peers.machines();
+    if (!lacking.empty()) status.waiting_for = lacking;
+    status.machines = assignment().peers.machines();
     status.refused_change = assignment().options.live->refused();
-    status.region = region_->status();
     return status;
   }
 
   [[nodiscard]] bool whole() const {
     const Agreement& agreement = head_->agreement();
-    return head_->serving() || (agreement.recovered() && !agreement.ledger().version());
+    return head_->serving() ||
+           (head_->has_all_stripes() && agreement.recovered() && !agreement.ledger().version());
   }
 
   std::uint64_t TimeOf(VersionNumber version) {
@@ -258,7 +317,7 @@ class RunningHead final : private HubView, public StripeHost {
     for (const auto& [id, standing] : agreement.ledger().tip().standings) in_ledger.insert(id);
     return {.self = assignment().options.self,
             .recovered = whole(),
-            .voting = agreement.voting(),
+            .voting = agreement.voting() && head_->has_all_stripes(),
             .leader = agreement.leader(),
             .ledger_size = agreement.ledger().size(),
             .chosen_version = newest,
@@ -272,7 +331,7 @@ class RunningHead final : private HubView, public StripeHost {
             .drained = head_->intake() == Intake::kLeavingSites,
             .stopping = head_->intake() == Intake::kNone,
             .rebuilt_version = applied ? std::optional(applied->number) : std::nullopt,
-            .fetched_share = global().fetcher().share_done(),
+            .fetched_share = global() != nullptr ? global()->fetcher().share_done() : std::nullopt,
             .progress = agreement.ledger().progress(),
             .lacking = head_->history().Lacking(),
             .damage = {damage.found(), damage.newest(), damage.unrepaired()},
@@ -323,7 +382,7 @@ class RunningHead final : private HubView, public StripeHost {
 
   Result<proto::Answer::Acknowledged> Acknowledged(Duration patience) override {
     const auto ticket = Ask([this]() -> Result<std::uint64_t> {
-      if (!head_->agreement().recovered()) return NotReady();
+      if (!recovered()) return NotReady();
       return head_->ConfirmLedger();
     });
     HW_TRY(ticket);
@@ -347,7 +406,7 @@ class RunningHead final : private HubView, public StripeHost {
   Result<std::vector<std::string>> Manifests(std::uint64_t first_index,
                                              std::uint32_t most) override {
     return Ask([this, first_index, most]() -> Result<std::vector<std::string>> {
-      if (!head_->agreement().recovered()) return NotReady();
+      if (!recovered()) return NotReady();
       const Ledger& ledger = head_->agreement().ledger();
       std::vector<std::string> manifests;
       for (std::uint64_t index = std::max<std::uint64_t>(first_index, 1);
@@ -362,7 +421,7 @@ class RunningHead final : private HubView, public StripeHost {
 
   Result<proto::LedgerFindings> Find(const proto::LedgerQuery& query) override {
     return Ask([this, query]() -> Result<proto::LedgerFindings> {
-      if (!head_->agreement().recovered()) return NotReady();
+      if (!recovered()) return NotReady();
       if (const std::size_t regions = config().regions.size(); query.delta().region() >= regions) {
         return Error{ErrorCode::kInvalid,
                      fmt::format("no delta can have the id {}: this run's regions are 0 to {}",
@@ -370,12 +429,13 @@ class RunningHead final : private HubView, public StripeHost {
       }
       return Search(
           head_->agreement().ledger(), query,
-          {assignment().options.self, head_->incarnation(), region_->Receipts(query.site())});
+          {assignment().options.self, head_->incarnation(), shift_.region->Receipts(query.site())});
     });
   }
 
   Result<Rest> Drain(bool drained) override {
     return Ask([this, drained]() -> Result<Rest> {
+      if (shift_.region == nullptr) return NotReady();
       HW_TRY(drain_mark_.Set(drained));
       const bool was_drained = head_->intake() == Intake::kLeavingSites;
       head_->Drain(drained);
@@ -399,15 +459,21 @@ class RunningHead final : private HubView, public StripeHost {
     return Ask([this] { return head_->Vouch(); });
   }
 
-  [[nodiscard]] Error NotReady() const {
-    const std::string reason = head_->waiting_for();
+  [[nodiscard]] bool recovered() const {
+    return head_->has_all_stripes() && head_->agreement().recovered();
+  }
+
+  [[nodiscard]] Error NotReady() {
+    const std::scoped_lock lock(mutex_);
+    const std::string reason = lacking_.empty() ? head_->waiting_for() : lacking_;
     return CannotAnswerYet(reason.empty() ? "it is loading its model" : reason);
   }
 
   const std::unique_ptr<WorkerLinks> links_;
-  Witnesses witnesses_;
   DrainMark drain_mark_{assignment().options.runtime_dir};
-  std::mutex mutex_;  // For the next two.
+  std::mutex mutex_;                     // For the next four.
+  std::unique_ptr<SiteService> region_;  // Null unless the shift has every stripe.
+  std::string lacking_;
   HubStatus status_ =
       MachineStatusOf(assignment().options, assignment().peers);  // As of the last tick.
   HeadLife life_{{.self = assignment().options.machine,
@@ -420,7 +486,8 @@ class RunningHead final : private HubView, public StripeHost {
   std::optional<VersionNumber> timed_version_;
   std::uint64_t version_time_s_ = 0;
 
-  std::unique_ptr<SiteService> region_;
+  Shift shift_;  // Only for the control thread.
+  IdleRegion idle_;
   std::optional<Head> head_;
 };
 

@@ -10,46 +10,72 @@ using Frame = proto::PeerFrame;
 
 class RunningWorker final : public StripeHost {
  public:
-  RunningWorker(const Assignment& assignment, std::unique_ptr<Store> store, Peers::Offer head)
-      : StripeHost(assignment, head.config, std::move(store), nullptr),
+  RunningWorker(const Assignment& assignment, Belongings belongings, Peers::Offer head)
+      : StripeHost(assignment, head.config, std::move(belongings), nullptr),
         head_(head.head),
         link_(std::move(head.link)) {}
 
   ~RunningWorker() override {
-    link_->End({ErrorCode::kCancelled, "the worker stops"});
-    link_->Receive(nullptr);
+    Unlink();
     Stop();
   }
 
+  Belongings Surrender() override {
+    Unlink();
+    return StripeHost::Surrender();
+  }
+
   Status Start() {
-    const HubOptions& options = assignment().options;
-    HW_TRY(Open({options.machines()[head_].site_address}));
-    sites().Serve();
-    Frame ready;
-    ready.mutable_ready()->set_first_weights(options.first_weights.name);
-    ready.mutable_ready()->set_witnessed(WitnessedStamp(options.runtime_dir));
-    ready.mutable_ready()->set_witnessed_entries(WitnessedEntries(options.runtime_dir, head_));
-    link_->Send(ready);
+    SetAddresses({assignment().options.machines()[head_].site_address});
+    HW_TRY(Open());
+    SayReady();
     link_->Receive(std::bind_front(&RunningWorker::OnFrame, this));
     Run();
     return {};
   }
 
   std::optional<Ending> Poll() override {
-    const std::optional<Error> ended = link_->ended();
-    if (!ended) return std::nullopt;
-    return Ending{"the link to the head ended: " + ended->message};
+    if (leaving_ && duty_ != Duty::kWhole) return Ending{"it was asked to, and lacks a stripe"};
+    if (const std::optional<Error> ended = link_->ended())
+      return Ending{"the link to the head ended: " + ended->message, Ending::Next::kAwaitHead};
+    if (const std::optional<Status> renewed = TakeRenewal()) {
+      if (!renewed->ok()) return Ending{"it can't begin a shift: " + renewed->error().message};
+      SayReady();
+    } else if (duty_ == Duty::kRecalled && !renewing()) {
+      Renew();
+    }
+    return std::nullopt;
   }
 
+  // Only a hub with all its stripes has work to finish.
   void Leave() override {
-    // A head that still lacks another stripe reads nothing, and has no work to finish.
-    if (!ordered_) return link_->End({ErrorCode::kCancelled, "this machine was asked to stop"});
+    if (duty_ != Duty::kWhole)
+      return link_->End({ErrorCode::kCancelled, "this machine was asked to stop"});
+    leaving_ = true;
     Frame frame;
     frame.set_leaving(true);
     link_->Send(frame);
   }
 
  private:
+  enum class Duty : std::uint8_t { kReady, kWhole, kRecalled };
+
+  void Unlink() {
+    link_->End({ErrorCode::kCancelled, "the worker stops"});
+    link_->Receive(nullptr);
+  }
+
+  void SayReady() {
+    const HubOptions& options = assignment().options;
+    sites().Serve();
+    duty_ = Duty::kReady;
+    Frame ready;
+    ready.mutable_ready()->set_first_weights(options.first_weights.name);
+    ready.mutable_ready()->set_witnessed(WitnessedStamp(options.runtime_dir));
+    ready.mutable_ready()->set_witnessed_entries(WitnessedEntries(options.runtime_dir, head_));
+    link_->Send(ready);
+  }
+
   void Report(const proto::StripeReport& report) override {
     Frame frame;
     *frame.mutable_global_report() = report;
@@ -69,13 +95,18 @@ class RunningWorker final : public StripeHost {
   }
 
   Status OnFrame(Frame frame) {
-    ordered_ = true;
+    if (duty_ == Duty::kRecalled && (frame.has_region_order() || frame.has_global_orders()))
+      return Error{ErrorCode::kInvalid, "it sent an order between two shifts"};
     switch (frame.kind_case()) {
+      case Frame::kRecall:
+        duty_ = Duty::kRecalled;
+        return {};
       case Frame::kRegionOrder:
+        duty_ = Duty::kWhole;
         return sites().OnOrder(frame.region_order());
       case Frame::kGlobalOrders:
         return Relay(std::move(*frame.mutable_global_orders()),
-                     [this](const auto& orders) { global().OnOrders(orders); });
+                     [this](const auto& orders) { global()->OnOrders(orders); });
       case Frame::kStamp:
         HW_TRY(Witness(assignment().options.runtime_dir, head_, frame.stamp(), frame.entries()));
         link_->Send(frame);
@@ -91,14 +122,15 @@ class RunningWorker final : public StripeHost {
 
   const MachineId head_;
   const std::shared_ptr<PeerLink> link_;
-  std::atomic<bool> ordered_ = false;
+  std::atomic<Duty> duty_ = Duty::kReady;
+  std::atomic<bool> leaving_ = false;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<StripeHost>> StartWorker(const Assignment& assignment,
-                                                std::unique_ptr<Store> store, Peers::Offer head) {
-  auto worker = std::make_unique<RunningWorker>(assignment, std::move(store), std::move(head));
+Result<std::unique_ptr<StripeHost>> StartWorker(const Assignment& assignment, Belongings belongings,
+                                                Peers::Offer head) {
+  auto worker = std::make_unique<RunningWorker>(assignment, std::move(belongings), std::move(head));
   HW_TRY(worker->Start());
   return std::unique_ptr<StripeHost>(std::move(worker));
 }

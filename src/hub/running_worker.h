@@ -8,7 +8,7 @@
 namespace headwater {
 
 // It ends the link when it is destroyed, or if it can't start.
-Result<std::unique_ptr<StripeHost>> StartWorker(const Assignment& assignment,
-                                                std::unique_ptr<Store> store, Peers::Offer head);
+Result<std::unique_ptr<StripeHost>> StartWorker(const Assignment& assignment, Belongings belongings,
+                                                Peers::Offer head);
 
 }  // namespace headwater

@@ -15,33 +15,101 @@ constexpr Duration kStalled = std::chrono::seconds(5);
 }  // namespace
 
 StripeHost::StripeHost(const Assignment& assignment, const ClusterConfig& config,
-                       std::unique_ptr<Store> store, HubView* head)
+                       Belongings belongings, HubView* head)
     : assignment_(assignment),
       settings_(config),
-      store_(std::move(store)),
-      readers_(head, *this, *config_),
-      sites_(config, assignment.options.self,
-             {.stripe = assignment.stripe,
-              .send = [this](const proto::RegionReport& report) { Report(report); },
-              .wake = [this] { Wake(); },
-              .on_reader = std::bind_front(&ReaderService::Serve, &readers_)}) {
-  while (queues_.size() < kQueues) queues_.emplace_back(1);
-}
+      head_view_(head),
+      store_(std::move(belongings.store)),
+      kept_(std::move(belongings.model)) {}
 
-Status StripeHost::Open(std::vector<std::string> addresses) {
-  addresses_ = std::move(addresses);
-  const HubOptions& options = assignment_.options;
+Status StripeHost::Open() {
   auto first_weights = ReadFirstWeights();
   HW_TRY(first_weights);
-  HW_TRY(sites_.Listen(options.tls, options.site_listen()));
+  HW_TRY(OpenSites());
   HW_TRY(OpenMesh());
-  settings_.regions = config_->regions;
-  stripe_.emplace(settings_,
-                  StripeOptions{options.self, assignment_.stripe, *std::move(first_weights)},
-                  StripePorts{*mesh_, store_->payloads(), sites_.vectors(), *this,
-                              *spdlog::default_logger(), Clock::now},
-                  [this](const proto::StripeReport& report) { Report(report); });
+  MakeStripe(*std::move(first_weights));
   return {};
+}
+
+Status StripeHost::OpenSites() {
+  const HubOptions& options = assignment_.options;
+  sites_.reset();
+  readers_ = std::make_unique<ReaderService>(head_view_, static_cast<StripeView&>(*this),
+                                             *options.live->get());
+  sites_ = std::make_unique<regional::StripeService>(
+      settings_, options.self,
+      regional::StripeService::Options{
+          .stripe = assignment_.stripe,
+          .send = [this](const proto::RegionReport& report) { Report(report); },
+          .wake = [this] { Wake(); },
+          .on_reader = std::bind_front(&ReaderService::Serve, readers_.get())});
+  return sites_->Listen(options.tls, options.site_listen());
+}
+
+void StripeHost::MakeStripe(GivenStart first_weights) {
+  while (queues_.size() < kQueues) queues_.emplace_back(1);
+  ClusterConfig settings = settings_;
+  settings.regions = config_->regions;
+  stripe_ = std::make_unique<Stripe>(settings,
+                                     StripeOptions{assignment_.options.self, assignment_.stripe,
+                                                   std::move(first_weights), std::move(kept_)},
+                                     StripePorts{*mesh_, store_->payloads(), sites_->vectors(),
+                                                 *this, *spdlog::default_logger(), Clock::now},
+                                     [this](const proto::StripeReport& report) { Report(report); });
+}
+
+void StripeHost::Renew() {
+  renewal_ = std::async(std::launch::async, [this] { return DoRenew(); });
+}
+
+Status StripeHost::DoRenew() {
+  StopAskers();
+  const auto retired = std::make_shared<std::promise<void>>();
+  const std::future<void> done = retired->get_future();
+  Control([this, retired] {
+    OnShiftEnds();
+    stripe_->Retire();
+    retired_ = std::move(stripe_);
+    ++shift_;
+    retired->set_value();
+  });
+  while (done.wait_for(kTick) != std::future_status::ready) {
+    if (control_.stopped()) return Error{ErrorCode::kCancelled, "the hub is stopping"};
+  }
+  StopJobs();
+  OnSitesStopped();
+  queues_.clear();
+  kept_ = std::exchange(retired_, nullptr)->TakeModel();
+  closing_ = false;
+  auto first_weights = ReadFirstWeights();
+  HW_TRY(first_weights);
+  HW_TRY(OpenSites());
+  Control([this, first_weights = *std::move(first_weights)] { MakeStripe(first_weights); });
+  StartBorrowing();
+  return {};
+}
+
+std::optional<Status> StripeHost::TakeRenewal() {
+  if (!renewing() || renewal_.wait_for(Duration()) != std::future_status::ready)
+    return std::nullopt;
+  return renewal_.get();
+}
+
+Belongings StripeHost::Surrender() {
+  Stop();
+  if (retired_) stripe_ = std::move(retired_);
+  if (stripe_) kept_ = stripe_->TakeModel();
+  return {std::move(store_), std::move(kept_)};
+}
+
+void StripeHost::SetAddresses(std::vector<std::string> addresses) {
+  const std::scoped_lock lock(addresses_mutex_);
+  addresses_ = std::move(addresses);
+}
+
+std::vector<std::string> StripeHost::addresses() const {
+  const std::scoped_lock lock(addresses_mutex_);
+  return addresses_;
 }
 
 HubStatus StripeHost::status() {
@@ -63,7 +131,7 @@ Status StripeHost::OpenMesh() {
   const auto deliver = [this](RegionId from, const std::string& bytes) {
     proto::HubMessage parsed;
     if (!parsed.ParseFromString(bytes)) return;
-    stripe_->OnMessage(from, parsed);
+    if (stripe_) stripe_->OnMessage(from, parsed);
     OnMessage(from, parsed);
   };
   Mesh::Receivers receivers{
@@ -79,7 +147,7 @@ Status StripeHost::OpenMesh() {
             if (stalled()) return;
             Control([this, deliver, from, header = std::move(header), body = std::move(body)] {
               if (IsBulkMessage(header)) return deliver(from, TextOf(*body));
-              stripe_->OnParcel(from, header, body);
+              if (stripe_) stripe_->OnParcel(from, header, body);
             });
           }};
   const HubOptions& options = assignment_.options;
@@ -100,6 +168,10 @@ void StripeHost::Run() {
       spdlog::warn("stopping without a write that didn't complete; nobody was told of it");
     }
   });
+  StartBorrowing();
+}
+
+void StripeHost::StartBorrowing() {
   if (assignment_.options.has_spares())
     borrower_ = std::jthread(std::bind_front(&StripeHost::BorrowHistory, this));
 }
@@ -125,14 +197,24 @@ void StripeHost::BorrowHistory(const std::stop_token& stop) {
 }
 
 void StripeHost::Stop() {
-  store_->journal().StopRetrying();
+  if (store_) store_->journal().StopRetrying();
   control_.stop();
   if (control_thread_.joinable()) control_thread_.join();
+  if (renewing()) renewal_.wait();
+  StopAskers();
+  StopJobs();
+}
+
+void StripeHost::StopAskers() {
+  closing_ = true;
   borrower_ = {};
-  readers_.Stop();
+  if (readers_) readers_->Stop();
+}
+
+void StripeHost::StopJobs() {
   for (asio::thread_pool& queue : queues_) queue.stop();
   for (asio::thread_pool& queue : queues_) queue.join();
-  sites_.Stop();
+  if (sites_) sites_->Stop();
 }
 
 Result<GivenStart> StripeHost::ReadFirstWeights() const {
@@ -145,12 +227,14 @@ Result<GivenStart> StripeHost::ReadFirstWeights() const {
 }
 
 void StripeHost::TickAll() {
-  stripe_->OnTick();
+  if (stripe_) stripe_->OnTick();
   OnTick();
 }
 
 void StripeHost::SettleAll() {
-  for (stripe_->Settle(); Settle();) stripe_->Settle();
+  do {
+    if (stripe_) stripe_->Settle();
+  } while (Settle());
 }
 
 void StripeHost::Wake() {
@@ -163,9 +247,11 @@ void StripeHost::Wake() {
 
 void StripeHost::Post(Queue queue, std::function<void()> job, std::function<void()> done) {
   asio::post(queues_.at(static_cast<std::size_t>(queue)),
-             [this, job = std::move(job), done = std::move(done)]() mutable {
+             [this, shift = shift_, job = std::move(job), done = std::move(done)]() mutable {
                job();
-               Control(std::move(done));
+               Control([this, shift, done = std::move(done)] {
+                 if (shift == shift_) done();
+               });
              });
 }
 
@@ -198,7 +284,7 @@ void StripeHost::Tick() {
     if (error) return;
     ticked_at_ = Clock::now();
     FollowConfig();
-    TimeVersions();
+    if (stripe_) TimeVersions();
     TickAll();
     SettleAll();
     Tick();
@@ -223,7 +309,7 @@ void StripeHost::FollowConfig() {
   if (newest == config_) return;
   config_ = std::move(newest);
   mesh_->Reconfigure(*config_);
-  stripe_->SetRegions(config_->regions);
+  if (stripe_) stripe_->SetRegions(config_->regions);
   SetRegions(config_->regions);
 }
 

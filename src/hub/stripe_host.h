@@ -1,4 +1,4 @@
-// One stripe at work, from one start of its hub to the next: its disk, mesh, sites, clock and
+// One stripe at work under one head, through all its shifts: its disk, mesh, sites, clock and
 // threads. The head's process and a worker's add only what they do beside that.
 #pragma once
 
@@ -19,6 +19,12 @@
 
 namespace headwater {
 
+// What a stripe starts with, and what a worker keeps for its next head.
+struct Belongings {
+  std::unique_ptr<Store> store;
+  std::shared_ptr<KeptModel> model;
+};
+
 class StripeHost : private Jobs, private StripeView {
  public:
   static constexpr Duration kTick = std::chrono::milliseconds(20);
@@ -28,23 +34,40 @@ class StripeHost : private Jobs, private StripeView {
 
   // These are for any thread, and wait for neither the disk nor the network.
   HubStatus status();
+  [[nodiscard]] const Assignment& assignment() const { return assignment_; }
   [[nodiscard]] Mesh& mesh() { return *mesh_; }
   [[nodiscard]] Motion motion() const;
   // Makes the hub finish its work, so that Poll then gives a cause.
   virtual void Leave() = 0;
 
+  // Stops it. It can then only be destroyed.
+  virtual Belongings Surrender();
+
  protected:
   // `head` is null at a worker.
   // The regions are those of the newest file, and not of `config`.
-  StripeHost(const Assignment& assignment, const ClusterConfig& config,
-             std::unique_ptr<Store> store, HubView* head);
+  StripeHost(const Assignment& assignment, const ClusterConfig& config, Belongings belongings,
+             HubView* head);
 
-  // Call these three in order, and Stop in the destructor. `addresses` are as in StripeView.
-  Status Open(std::vector<std::string> addresses);
+  // Call these three in order, and Stop in the destructor.
+  Status Open();
   // Until now, events have only queued.
   void Run();
   // No event or job runs once it returns.
   void Stop();
+
+  // Ends the shift: replaces global() and sites() with new ones, but keeps the model. That waits
+  // for the control thread and for jobs, so it has a thread of its own. Use neither until it is
+  // done.
+  void Renew();
+  [[nodiscard]] bool renewing() const { return renewal_.valid(); }
+  // Gives the outcome once.
+  std::optional<Status> TakeRenewal();
+  // For a head, in a renewal: on the control thread, and later once sites() has stopped.
+  virtual void OnShiftEnds() {}
+  virtual void OnSitesStopped() {}
+  // As in StripeView. For any thread.
+  void SetAddresses(std::vector<std::string> addresses);
 
   // To the head. The region's reports come from any thread.
   virtual void Report(const proto::StripeReport& report) = 0;
@@ -57,12 +80,12 @@ class StripeHost : private Jobs, private StripeView {
   // The part of status() that the host doesn't know.
   virtual HubStatus OwnStatus() = 0;
 
-  [[nodiscard]] const Assignment& assignment() const { return assignment_; }
-  [[nodiscard]] regional::StripeService& sites() { return sites_; }
+  [[nodiscard]] regional::StripeService& sites() { return *sites_; }
   // For the control thread, once it runs.
   [[nodiscard]] const ClusterConfig& config() const { return *config_; }
   [[nodiscard]] Store& store() { return *store_; }
-  [[nodiscard]] Stripe& global() { return *stripe_; }
+  // Null in a renewal.
+  [[nodiscard]] Stripe* global() { return stripe_.get(); }
   void SettleAll();
 
   // The rest are for any thread.
@@ -89,13 +112,19 @@ class StripeHost : private Jobs, private StripeView {
  private:
   void Post(Queue queue, std::function<void()> job, std::function<void()> done) override;
   [[nodiscard]] StripeId stripe() const override { return assignment_.stripe; }
-  [[nodiscard]] std::vector<std::string> addresses() const override { return addresses_; }
+  [[nodiscard]] std::vector<std::string> addresses() const override;
   Status ReadWeights(std::uint64_t version, std::uint64_t skip, const Sink& take) override;
 
-  // Fails if the control thread stalls first.
+  // Fails if the control thread stalls first, or the shift ends.
   template <typename Answer>
   Answer Await(std::future<Answer> answer) const;
   Status OpenMesh();
+  Status OpenSites();
+  void MakeStripe(GivenStart first_weights);
+  void StartBorrowing();
+  void StopAskers();
+  void StopJobs();
+  Status DoRenew();
   [[nodiscard]] Result<GivenStart> ReadFirstWeights() const;
   void BorrowHistory(const std::stop_token& stop);
   void TickAll();
@@ -107,11 +136,16 @@ class StripeHost : private Jobs, private StripeView {
 
   const Assignment assignment_;
   std::shared_ptr<const ClusterConfig> config_ = assignment_.options.live->get();
-  ClusterConfig settings_;  // Of the stripe.
+  const ClusterConfig settings_;  // Of the stripe.
+  HubView* const head_view_;
   std::unique_ptr<Store> store_;
+  std::shared_ptr<KeptModel> kept_;  // Between two Stripes.
+  std::atomic<bool> closing_ = false;
+  std::uint64_t shift_ = 0;  // Only for the control thread.
   std::atomic<Instant> ticked_at_ = Clock::now();
   std::atomic<bool> woken_ = false;
   std::atomic<std::uint64_t> relayed_bytes_ = 0;  // That wait for the control thread.
+  mutable std::mutex addresses_mutex_;
   std::vector<std::string> addresses_;
   std::atomic<std::uint64_t> version_ = 0;
   std::atomic<std::uint64_t> last_cut_ = 0;
@@ -122,11 +156,13 @@ class StripeHost : private Jobs, private StripeView {
   asio::steady_timer ticker_{control_};
   std::thread control_thread_;
   std::deque<asio::thread_pool> queues_;  // One thread each.
-  ReaderService readers_;
+  std::unique_ptr<ReaderService> readers_;
   std::unique_ptr<Mesh> mesh_;
-  regional::StripeService sites_;
-  std::optional<Stripe> stripe_;
+  std::unique_ptr<regional::StripeService> sites_;
+  std::unique_ptr<Stripe> stripe_;
+  std::unique_ptr<Stripe> retired_;  // Until its jobs have ended.
   std::jthread borrower_;
+  std::future<Status> renewal_;
 };
 
 template <typename Message, typename Take>
@@ -155,6 +191,7 @@ std::invoke_result_t<Question> StripeHost::Ask(Question question) {
 template <typename Answer>
 Answer StripeHost::Await(std::future<Answer> answer) const {
   while (answer.wait_for(kTick) != std::future_status::ready) {
+    if (closing_) return Error{ErrorCode::kUnavailable, "the hub has lost or gained a machine"};
     if (const std::optional<Error> stall = Stall()) return *stall;
   }
   return answer.get();

@@ -92,7 +92,7 @@ void DiskJournal::AppendManifests(std::span<const std::string> manifests) {
   if (manifests.empty()) return;
   Persist([&] { return ledger_.Append(manifests); });
   head_.entries = std::max(head_.entries, ledger_.size());
-  Commit();
+  Commit(/*binds=*/false);
 }
 
 Status DiskJournal::SaveChapter(std::uint64_t chapter, std::span<const std::string> entries) {
@@ -143,15 +143,15 @@ bool DiskJournal::HasStamp(std::uint64_t stamp) const {
   return TrustOf(head_, stamp) == DiskTrust::kCurrent;
 }
 
-void DiskJournal::SetWitness(std::function<void(std::uint64_t)> witness) {
+void DiskJournal::SetWitness(Witness witness) {
   witness_ = std::move(witness);
-  witness_(counting_ ? head_.stamp : 0);
+  witness_(counting_ ? head_.stamp : 0, /*binds=*/true);
 }
 
-void DiskJournal::Commit() {
+void DiskJournal::Commit(bool binds) {
   Restamp();
   Persist([this] { return WriteHead(); });
-  witness_(counting_ ? head_.stamp : 0);
+  witness_(counting_ ? head_.stamp : 0, binds);
 }
 
 void DiskJournal::Restamp() { head_.previous_stamp = std::exchange(head_.stamp, RandomNonce()); }

@@ -46,8 +46,10 @@ class DiskJournal final : public Journal {
   // Other machines have proved it current.
   void TrustAsCurrent() { counting_ = true; }
   // `witness` is called now, and before each later write returns, with what the counter holds, or
-  // with zero if the disk isn't known to be current. It may throw WriteAbandoned.
-  void SetWitness(std::function<void(std::uint64_t stamp)> witness);
+  // with zero if the disk isn't known to be current. The write `binds` the replica unless it only
+  // adds entries that are chosen already. `witness` may throw WriteAbandoned.
+  using Witness = std::function<void(std::uint64_t stamp, bool binds)>;
+  void SetWitness(Witness witness);
 
   // These two are for any thread.
   // Why the disk refuses the write that is under way. Empty if it doesn't.
@@ -57,7 +59,7 @@ class DiskJournal final : public Journal {
 
  private:
   void Restamp();
-  void Commit();
+  void Commit(bool binds = true);
   Status WriteHead();
   void Persist(const std::function<Status()>& write);
 
@@ -71,7 +73,7 @@ class DiskJournal final : public Journal {
   std::string acceptor_;
   LedgerFile ledger_;
   bool counting_ = false;  // Whether the counter vouches for this disk.
-  std::function<void(std::uint64_t)> witness_ = [](std::uint64_t) {};
+  Witness witness_ = [](std::uint64_t, bool) {};
 
   std::atomic<bool> retrying_ = true;
   mutable std::mutex trouble_mutex_;

@@ -58,7 +58,7 @@ ScriptedRun::ScriptedRun(const Options& options)
 void ScriptedRun::Start(RegionId region) {
   const MarkingRegion::Sites sites{
       {layout_, std::make_shared<const Floats>(layout_->values(), 1.0F)}, FromSeconds(0.3), marks_};
-  const auto make_region = [&](SimRegion::Context context) {
+  const auto make_region = [sites](SimRegion::Context context) {
     return std::make_unique<MarkingRegion>(std::move(context), sites);
   };
   world_.Start(region,

@@ -88,15 +88,50 @@ TEST(HeadLife, AStopDoesNotWaitForAHeadThatHangs) {
 }
 
 TEST(Crew, ShowsARefusalUntilALinkWorksAndThenComparesFirstWeights) {
-  Crew crew(0, 2, "ours");
+  Crew crew({.stripes = 2}, "ours");
   const Holders holders = {0, 1};
-  EXPECT_EQ(crew.OnTick(holders, kNow).at(0).to, 1);
+  EXPECT_EQ(crew.OnTick(holders, {}, kNow).at(0).to, 1);
   crew.OnLost(1, {ErrorCode::kRefused, "another file"}, kNow);
-  EXPECT_TRUE(crew.OnTick(holders, kNow).empty());
-  EXPECT_EQ(crew.OnTick(holders, kNow + 1s).at(0).to, 1);
+  EXPECT_TRUE(crew.OnTick(holders, {}, kNow).empty());
+  EXPECT_EQ(crew.OnTick(holders, {}, kNow + 1s).at(0).to, 1);
   EXPECT_EQ(crew.Lacking(), "stripe 1 refuses: another file");
   crew.OnReady(1, "theirs");
   EXPECT_THAT(crew.Lacking(), HasSubstr("don't have the same first weights"));
+}
+
+Crew WorkingCrew(std::optional<Duration> takeover) {
+  Crew crew({.stripes = 3, .takeover = takeover}, "ours");
+  EXPECT_EQ(crew.OnTick({0, 1, 2}, {}, kNow).size(), 2);
+  for (const StripeId stripe : {1, 2}) crew.OnReady(stripe, "ours");
+  EXPECT_EQ(crew.TakeTurn().value().kind, Crew::Turn::Kind::kBeginWhole);
+  return crew;
+}
+
+TEST(Crew, WaitsForAWorkerThatIsNotHeardButNotForOneThatIsReplaced) {
+  const Holders unheard = {0, std::nullopt, 2};
+  for (const std::optional<Duration> takeover : {std::optional<Duration>(), {2s}}) {
+    Crew crew = WorkingCrew(takeover);
+    EXPECT_TRUE(crew.OnTick(unheard, {}, kNow).empty());
+    EXPECT_EQ(crew.OnTick(unheard, {}, kNow + 10s).size(), takeover ? 1 : 0);
+    EXPECT_EQ(crew.OnTick({0, 3, 2}, {}, kNow + 11s).size(), 1);
+    EXPECT_THAT(crew.TakeTurn().value().workers, testing::ElementsAre(2));
+  }
+}
+
+TEST(Crew, KeepsAWorkerThatHoldsOnAgainstABetterClaim) {
+  EXPECT_TRUE(WorkingCrew(2s).OnTick({0, 3, 2}, {{1, 1}, {3, 1}}, kNow).empty());
+}
+
+TEST(Crew, AShiftWaitsForTheSurvivorsAndLeavesOutANewcomerWithOtherFirstWeights) {
+  Crew crew = WorkingCrew(2s);
+  crew.OnLost(1, {ErrorCode::kUnavailable, "it ended"}, kNow);
+  EXPECT_EQ(crew.TakeTurn().value().kind, Crew::Turn::Kind::kEnd);
+  EXPECT_EQ(crew.OnTick({0, 1, 2}, {}, kNow + 1s).at(0).to, 1);
+  crew.OnReady(1, "theirs");
+  EXPECT_FALSE(crew.TakeTurn());
+  crew.OnReady(2, "ours");
+  EXPECT_THAT(crew.TakeTurn().value().workers, testing::ElementsAre(2));
+  EXPECT_FALSE(crew.whole());
 }
 
 }  // namespace

@@ -25,5 +25,26 @@ TEST(Witness, OnlyTheHeadThatGaveAStampCanTakeItBack) {
   std::filesystem::remove_all(folder);
 }
 
+TEST(Witnesses, AVoteNeedsAnAnswerFromEachStripesPresentWorker) {
+  Witnesses witnesses(2);
+  witnesses.Stop();  // So that Await throws where it would wait.
+  std::vector<std::uint64_t> sent;
+  const auto send = [&](const proto::PeerFrame& frame) { sent.push_back(frame.stamp()); };
+  witnesses.Seat(1, {}, send);
+  witnesses.Tell(7, 1);
+  EXPECT_THROW(witnesses.Await(), WriteAbandoned);
+  witnesses.OnAnswer(1);
+  EXPECT_NO_THROW(witnesses.Await());
+
+  witnesses.Unseat(1);
+  witnesses.Tell(8, 2);
+  EXPECT_THROW(witnesses.Await(), WriteAbandoned);
+  witnesses.Seat(1, {}, send);
+  EXPECT_THROW(witnesses.Await(), WriteAbandoned);
+  witnesses.OnAnswer(1);
+  EXPECT_NO_THROW(witnesses.Await());
+  EXPECT_EQ(sent, (std::vector<std::uint64_t>{7, 8}));
+}
+
 }  // namespace
 }  // namespace headwater

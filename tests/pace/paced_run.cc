@@ -50,7 +50,7 @@ void PacedRun::Start(RegionId region) {
   const MarkingRegion::Sites sites{{layout_, std::make_shared<const Floats>(kValues, 0.0F)},
                                    FromSeconds(step_s_[region] * config_.round_steps),
                                    kMarksInEachShard};
-  const auto make_region = [&](SimRegion::Context context) {
+  const auto make_region = [sites](SimRegion::Context context) {
     return std::make_unique<MarkingRegion>(std::move(context), sites);
   };
   world_.Start(region, std::make_unique<WholeHub>(world_, checker_, config_, region, make_region));

@@ -42,7 +42,7 @@ void MarkingRegion::Train() {
       }
     }
     ++folds_under_way_;
-    const Place place{world(), host(), vectors.stripe};
+    const Place place{world(), host(), vectors.stripe, ended_};
     place.After(place.WorkTime(),
                 [this, &vectors, first, places, after = sealing_](WanProcess& process) {
                   regional::SharedVectors& shared = vectors.shared.value();

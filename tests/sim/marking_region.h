@@ -22,6 +22,7 @@ class MarkingRegion : public SimRegion {
 
   // Without `sites` the region does no work.
   MarkingRegion(Context context, std::optional<Sites> sites);
+  ~MarkingRegion() override { *ended_ = true; }
 
   // Folds a round, if one is due.
   void Train() override;
@@ -68,6 +69,7 @@ class MarkingRegion : public SimRegion {
   void Count(std::uint32_t rounds);
 
   std::optional<Sites> sites_;
+  std::shared_ptr<bool> ended_ = std::make_shared<bool>();  // As in Place.
   Instant resumed_at_;
   std::deque<Vectors> stripes_;
 

@@ -32,7 +32,8 @@ Nemesis::Nemesis(World& world, Cluster& cluster)
   world.weather() = {.loss = random_.OneOf({0.0, 0.0, 0.02, 0.15}),
                      .doubling = random_.OneOf({0.0, 0.02, 0.2}),
                      .lateness = random_.OneOf({0.0, 0.02, 0.15}),
-                     .store_errors = random_.OneOf({0.0, 0.0, 0.02})};
+                     .store_errors = random_.OneOf({0.0, 0.0, 0.02}),
+                     .workers_survive = true};
   for (const Fault fault :
        {&Nemesis::CutOneWay, &Nemesis::CutSomeLinks, &Nemesis::Isolate, &Nemesis::Partition,
         &Nemesis::StallLinks, &Nemesis::Pause, &Nemesis::CrashProcess, &Nemesis::CutPower,
@@ -40,6 +41,8 @@ Nemesis::Nemesis(World& world, Cluster& cluster)
         &Nemesis::Drain, &Nemesis::Wish}) {
     faults_.insert(faults_.end(), random_.OneOf<std::size_t>({0, 0, 2, 6}), fault);
   }
+  if (world.stripes() > 1)
+    faults_.insert(faults_.end(), random_.OneOf<std::size_t>({0, 3, 10, 30}), &Nemesis::LoseWorker);
   if (faults_.empty() || random_.Chance(0.3)) faults_.push_back(&Nemesis::RestartEverything);
   if (!world.spares() && random_.Chance(0.3)) faults_.push_back(&Nemesis::RebootAndVouch);
   if (world.vouching()) faults_.insert(faults_.end(), 10, &Nemesis::RebootAndVouch);
@@ -386,18 +389,38 @@ void Nemesis::Crash(HostId host, Loss loss) {
   Damage(host, loss);
 }
 
-// The loss of one stripe restarts the whole hub, but leaves the other disks as they are.
+void Nemesis::LoseWorker() {
+  const HostId host = Victim();
+  const StripeId stripe = 1 + random_.Below(world_.stripes() - 1);
+  world_.AfterOn(host, {}, [=, this](Process& process) {
+    if (!active_ || world_.region(world_.RegionOf(host)).holder != host) return;
+    process.LoseWorker(stripe);
+    world_.machine(host).fuse.reset();
+    Harm(host, random_.OneOf({Loss::kProcess, Loss::kPower, Loss::kDisk, Loss::kRecentWrites}),
+         stripe);
+    world_.AfterOn(host, Outage(), [stripe](Process& hub) { hub.GainWorker(stripe); });
+  });
+}
+
+// The head's process has ended, whichever machines the loss hits.
 void Nemesis::Damage(HostId host, Loss loss) {
+  Harm(host, loss, OneStripe());
+  world_.After(random_.Chance(0.5) ? Outage() : Duration{}, [this, host] {
+    if (active_) Boot(host);
+  });
+}
+
+void Nemesis::Harm(HostId host, Loss loss, std::optional<StripeId> only) {
   Machine& machine = world_.machine(host);
   const std::vector<Disk>& old = old_disks_[host];
   if (loss == Loss::kRecentWrites && old.empty()) loss = Loss::kDisk;
   if (loss >= Loss::kDisk && (world_.sound_disks() || !MayLoseDisk(host))) loss = Loss::kPower;
 
-  const std::optional<StripeId> only = OneStripe();
   const Disk empty{.journal = {.trust = DiskTrust::kNone}};
   const Disk& other = loss == Loss::kRecentWrites ? old[random_.Below(old.size())] : empty;
   for (StripeId stripe = 0; stripe < world_.stripes(); ++stripe) {
     if (only.value_or(stripe) != stripe) continue;
+    machine.kept.at(stripe).reset();
     if (loss >= Loss::kDisk) machine.disk.Replace(stripe, other);
     if (loss >= Loss::kPower) machine.disk.LosePower(stripe);
   }
@@ -408,10 +431,6 @@ void Nemesis::Damage(HostId host, Loss loss) {
   }
   constexpr std::array kNames = {"crashes", "loses power", "loses its disk", "gets an old disk"};
   world_.Trace(host, "== " + Naming(only) + kNames.at(static_cast<std::size_t>(loss)));
-
-  world_.After(random_.Chance(0.5) ? Outage() : Duration{}, [this, host] {
-    if (active_) Boot(host);
-  });
 }
 
 bool Nemesis::MayLoseDisk(HostId host) {

@@ -79,7 +79,10 @@ class Nemesis {
   void AwaitLeaving(HostId host, Instant deadline, const std::function<void(bool finished)>& then);
   void Crash(HostId host, Loss loss);
   void KeepCrashing(HostId host, Duration gap);
+  void LoseWorker();
   void Damage(HostId host, Loss loss);
+  // To one stripe's machine, or to all.
+  void Harm(HostId host, Loss loss, std::optional<StripeId> only);
   void Boot(HostId host);
   void CopyDisk(HostId host);
   void Cut(HostId from, HostId to, Duration duration);

@@ -51,7 +51,7 @@ Duration Place::WorkTime() const {
 }
 
 void Place::Run(Process& process, const Action& action) const {
-  if (gone()) return;
+  if (gone() || (ended && *ended)) return;
   if (!paused()) return action(static_cast<WanProcess&>(process));
   After(world.machine(host).stripe_paused_until.at(stripe) - world.now(), action);
 }

@@ -31,6 +31,8 @@ struct Place {
   World& world;
   HostId host = 0;
   StripeId stripe = 0;
+  // If set, its events are dropped once this is true.
+  std::shared_ptr<bool> ended;
 
   [[nodiscard]] RegionId region() const { return world.RegionOf(host); }
   [[nodiscard]] bool gone() const { return world.machine(host).stripe_gone.at(stripe); }

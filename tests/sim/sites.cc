@@ -72,7 +72,8 @@ std::shared_ptr<Wire> Sites::Dial(RegionId region) {
   const std::vector<HostId> hosts = world_.HostsOf(region);
   const HostId host = world_.spares() ? hosts[world_.random().Below(hosts.size())] : hosts.front();
   auto* hub = static_cast<WholeHub*>(world_.machine(host).process.get());
-  return hub == nullptr ? nullptr : static_cast<RealRegion&>(hub->region()).Accept();
+  return hub == nullptr || !hub->whole() ? nullptr
+                                         : static_cast<RealRegion&>(hub->region()).Accept();
 }
 
 }  // namespace headwater::sim

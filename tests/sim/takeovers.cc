@@ -93,6 +93,7 @@ void Nemesis::MoveHub(HostId spare, std::optional<StripeId> replaced) {
   for (StripeId stripe = 0; stripe < world_.stripes(); ++stripe) {
     if (replaced.value_or(stripe) == stripe) continue;
     std::swap(from.disk.stripes.at(stripe), to.disk.stripes.at(stripe));
+    std::swap(from.kept.at(stripe), to.kept.at(stripe));
     from.stripe_gone.at(stripe) = from.process != nullptr;
   }
   if (replaced.value_or(0) != 0) {

@@ -6,21 +6,18 @@
 namespace headwater::sim {
 
 WholeHub::WholeHub(World& world, ModelChecker& checker, const ClusterConfig& config, HostId host,
-                   const SimRegion::Maker& make_region)
-    : journal_(world, host),
-      region_(make_region({world, checker, host, [this] { return Weights(); },
-                           [this] { return SketchInUse(); }, [this] { return in_doubt_; }})),
+                   SimRegion::Maker make_region)
+    : world_(world),
+      checker_(checker),
+      config_(config),
+      host_(host),
+      make_region_(std::move(make_region)),
+      journal_(world, host),
       log_(MakeLog(world, host)) {
   const RegionId self = world.RegionOf(host);
   unproven_ = world.spares() || !world.machine(host).disk.Contents().shown;
   const auto now = [&world] { return world.now(); };
-  for (StripeId stripe = 0; stripe < config.stripes; ++stripe) {
-    Member& member = members_.emplace_back(Place{world, host, stripe});
-    member.stripe = std::make_unique<Stripe>(
-        config, StripeOptions{self, stripe},
-        StripePorts{member.wan, member.store, region_->stripe(stripe), member.jobs, log_, now},
-        std::bind_front(&WholeHub::SendReport, this, stripe));
-  }
+  MakeStripes();
   head_ = std::make_unique<Head>(
       config,
       HeadOptions{self, world.random().Next() | 1U, journal_.Contents(), world.MachineOf(host)},
@@ -28,9 +25,53 @@ WholeHub::WholeHub(World& world, ModelChecker& checker, const ClusterConfig& con
                 std::bind_front(&WholeHub::SendOrders, this)});
 }
 
+void WholeHub::MakeStripes() {
+  region_ = make_region_({world_, checker_, host_, [this] { return Weights(); },
+                          [this] { return SketchInUse(); }, [this] { return in_doubt_; }});
+  for (StripeId stripe = 0; stripe < config_.stripes; ++stripe) {
+    Member& member = members_.emplace_back(Place{world_, host_, stripe, std::make_shared<bool>()});
+    if (missing_.contains(stripe)) continue;
+    member.stripe = std::make_unique<Stripe>(
+        config_,
+        StripeOptions{.self = world_.RegionOf(host_),
+                      .stripe = stripe,
+                      .kept = std::move(world_.machine(host_).kept.at(stripe))},
+        StripePorts{member.wan, member.store, region_->stripe(stripe), member.jobs, log_,
+                    [this] { return world_.now(); }},
+        std::bind_front(&WholeHub::SendReport, this, stripe));
+  }
+}
+
+void WholeHub::LoseWorker(StripeId stripe) {
+  if (missing_.insert(stripe).second) ChangeShift();
+}
+
+void WholeHub::GainWorker(StripeId stripe) {
+  if (missing_.erase(stripe) == 1 && whole()) ChangeShift();
+}
+
+void WholeHub::ChangeShift() {
+  for (Member& member : members_) {
+    *member.place.ended = true;
+    if (member.stripe && !missing_.contains(member.place.stripe))
+      world_.machine(host_).kept.at(member.place.stripe) = member.stripe->TakeModel();
+  }
+  members_.clear();
+  MakeStripes();
+  head_->BeginShift(whole() ? static_cast<RegionalTier&>(*region_) : idle_,
+                    world_.random().Next() | 1U);
+}
+
+void WholeHub::Bequeath() {
+  for (Member& member : members_) {
+    if (member.stripe && member.place.stripe != 0 && !member.place.gone())
+      world_.machine(host_).kept.at(member.place.stripe) = member.stripe->TakeModel();
+  }
+}
+
 void WholeHub::OnTick() {
   for (const Member& member : members_) {
-    if (member.place.paused()) continue;
+    if (member.place.paused() || !member.stripe) continue;
     if (member.place.stripe == 0) {
       World& world = member.place.world;
       if (world.now() >= world.machine(member.place.host).hung_until) region_->Train();
@@ -43,6 +84,7 @@ void WholeHub::OnTick() {
 }
 
 void WholeHub::OnMessage(StripeId stripe, RegionId from, const std::string& message) {
+  if (!members_[stripe].stripe) return;
   proto::HubMessage parsed;
   World::Require(parsed.ParseFromString(message), "a hub sent a malformed message");
   if (stripe == 0) head_->OnMessage(from, parsed);
@@ -52,6 +94,7 @@ void WholeHub::OnMessage(StripeId stripe, RegionId from, const std::string& mess
 
 void WholeHub::OnParcel(StripeId stripe, RegionId from, const Parcel& parcel) {
   if (IsBulkMessage(parcel.header)) return OnMessage(stripe, from, TextOf(*parcel.body));
+  if (!members_[stripe].stripe) return;
   members_[stripe].stripe->OnParcel(from, parcel.header, parcel.body);
   Settle(stripe);
 }
@@ -64,7 +107,7 @@ void WholeHub::Settle(StripeId stripe) {
 bool WholeHub::Leave() {
   head_->Leave();
   World::Require(!head_->at_rest() || region_->all_judged(), "a hub is at rest with work unjudged");
-  return head_->left();
+  return head_->left() || !whole();
 }
 
 void WholeHub::Wish(Random& random) {
@@ -94,6 +137,7 @@ void WholeHub::Wish(Random& random) {
 
 void WholeHub::SendOrders(StripeId to, const proto::StripeOrders& orders) {
   Member& member = members_[to];
+  if (!member.stripe) return;
   if (orders.task().has_adopt())
     in_doubt_ = unproven_ && !head_->serving() && !head_->agreement().leader();
   if (to == 0) return member.stripe->OnOrders(orders);
@@ -117,7 +161,8 @@ void WholeHub::SendReport(StripeId from, const proto::StripeReport& report) {
 }
 
 bool WholeHub::informed() const {
-  return std::ranges::all_of(members_, [](const Member& member) { return member.reports.empty(); });
+  return whole() &&
+         std::ranges::all_of(members_, [](const Member& member) { return member.reports.empty(); });
 }
 
 Floats WholeHub::SketchInUse() const {

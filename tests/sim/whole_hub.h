@@ -1,13 +1,15 @@
-// One life of a hub: its head and all its stripes, with the links between them.
+// One life of a head, and the stripes of its present shift, with the links between them.
 #pragma once
 
 #include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "base/ids.h"
 #include "global/head/head.h"
+#include "global/head/idle_region.h"
 #include "global/stripe/stripe.h"
 #include "sim/ports.h"
 #include "sim/sim_region.h"
@@ -17,7 +19,7 @@ namespace headwater::sim {
 class WholeHub : public WanProcess {
  public:
   WholeHub(World& world, ModelChecker& checker, const ClusterConfig& config, HostId host,
-           const SimRegion::Maker& make_region);
+           SimRegion::Maker make_region);
 
   void OnTick() override;
   void OnMessage(StripeId stripe, RegionId from, const std::string& message) override;
@@ -29,10 +31,15 @@ class WholeHub : public WanProcess {
   void Drain(bool drained) override { head_->Drain(drained); }
   void Wish(Random& random) override;
   void Vouch() override { std::ignore = head_->Vouch(); }
+  void LoseWorker(StripeId stripe) override;
+  void GainWorker(StripeId stripe) override;
+  void Bequeath() override;
 
   [[nodiscard]] const Agreement& agreement() const override { return head().agreement(); }
   [[nodiscard]] std::string waiting_for() const override { return head().waiting_for(); }
   [[nodiscard]] bool informed() const override;
+  // Otherwise its region has no sites, and its head doesn't use it.
+  [[nodiscard]] bool whole() const { return missing_.empty(); }
   SimRegion& region() { return *region_; }
   Stripe& stripe(StripeId stripe) { return *members_[stripe].stripe; }
   [[nodiscard]] const SimRegion& region() const { return *region_; }
@@ -47,16 +54,25 @@ class WholeHub : public WanProcess {
     SimWan wan;
     SimStore store;
     SimJobs jobs;
-    std::unique_ptr<Stripe> stripe;
+    std::unique_ptr<Stripe> stripe;  // Null while it is missing.
     std::deque<proto::StripeOrders> orders;
     std::deque<proto::StripeReport> reports;
   };
 
+  void MakeStripes();
+  void ChangeShift();
   void SendOrders(StripeId to, const proto::StripeOrders& orders);
   void SendReport(StripeId from, const proto::StripeReport& report);
   [[nodiscard]] Floats Weights() const;
   [[nodiscard]] Floats SketchInUse() const;
 
+  World& world_;
+  ModelChecker& checker_;
+  ClusterConfig config_;
+  HostId host_;
+  SimRegion::Maker make_region_;
+  std::set<StripeId> missing_;
+  IdleRegion idle_;
   SimJournal journal_;
   std::unique_ptr<SimRegion> region_;
   spdlog::logger log_;

@@ -125,6 +125,7 @@ void World::KeepTicking(HostId host) {
 
 void World::Kill(HostId host) {
   Machine& machine = machines_[host];
+  if (machine.process && weather_.workers_survive) machine.process->Bequeath();
   machine.process.reset();
   ++machine.life;
   machine.paused_until = {};

@@ -13,6 +13,10 @@
 #include "sim/disk.h"
 #include "sim/random.h"
 
+namespace headwater {
+struct KeptModel;
+}  // namespace headwater
+
 namespace headwater::sim {
 
 // A place where a hub can run. Without spares there is one for each region, with its number. With
@@ -38,6 +42,11 @@ class Process {
   virtual void Wish(Random& /*random*/) {}
   // As an operator does. The hub may refuse.
   virtual void Vouch() = 0;
+  // A worker's process ends, and later another starts, while the head runs on.
+  virtual void LoseWorker(StripeId /*stripe*/) {}
+  virtual void GainWorker(StripeId /*stripe*/) {}
+  // It is about to end, and its workers put their models in Machine::kept.
+  virtual void Bequeath() {}
 };
 
 using Action = std::function<void(Process&)>;
@@ -49,6 +58,7 @@ struct Machine {
   Instant paused_until;
   Instant hung_until;  // Its sites' loops, while the hub runs on.
   std::array<Instant, kMostStripes> stripe_paused_until;
+  std::array<std::shared_ptr<KeptModel>, kMostStripes> kept;  // For each stripe's next shift.
   Duration model_job_delay{};  // It then applies versions more slowly than it stores them.
   MachineId head = 0;          // Whose disk stripe 0 is.
   std::array<bool, kMostStripes> stripe_gone{};  // It has joined a newer hub of the region.
@@ -96,7 +106,8 @@ struct Weather {
   double doubling = 0;
   double lateness = 0;  // The chance that a message takes seconds.
   double store_errors = 0;
-  double misrouting = 0;  // The chance that one of two hosts of a region misses a message.
+  bool workers_survive = false;  // The end of their head.
+  double misrouting = 0;         // The chance that one of two hosts of a region misses a message.
 };
 
 // Thrown by World::Require.

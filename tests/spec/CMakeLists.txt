@@ -49,6 +49,6 @@ endforeach()
 
 set(model vouch)
 spec_test(vouched_for_by_workers holds -DWRITES=4)
-foreach(switch ANY_WITNESS NO_WAIT KEEP_STAMP KEEP_ON_TAKEOVER)
+foreach(switch ANY_WITNESS NO_WAIT KEEP_STAMP KEEP_ON_TAKEOVER VOTES_SHORT SHOWS_EARLY)
   spec_test(fails_with_${switch} fails -D${switch})
 endforeach()

@@ -58,7 +58,7 @@ TEST_F(StoreTest, TheCounterKnowsACopyWithAShorterLedger) {
 TEST_F(StoreTest, AWitnessHoldsOnlyTheStampOfTheCurrentDisk) {
   Populate();
   std::uint64_t witnessed = 0;
-  const auto witness = [&](std::uint64_t stamp) { witnessed = stamp; };
+  const auto witness = [&](std::uint64_t stamp, bool /*binds*/) { witnessed = stamp; };
   store_->journal().SetWitness(witness);
   const auto old = disk_.Copy(kData);
   store_->journal().SaveAcceptor("next", true);
@@ -75,8 +75,8 @@ TEST_F(StoreTest, AWitnessHoldsOnlyTheStampOfTheCurrentDisk) {
 TEST_F(StoreTest, AWitnessThatMissedAWriteStillVouchesAfterStartsWithoutIt) {
   Populate();
   std::uint64_t witnessed = 0;
-  store_->journal().SetWitness([&](std::uint64_t stamp) { witnessed = stamp; });
-  store_->journal().SetWitness([](std::uint64_t /*stamp*/) {});
+  store_->journal().SetWitness([&](std::uint64_t stamp, bool /*binds*/) { witnessed = stamp; });
+  store_->journal().SetWitness([](std::uint64_t /*stamp*/, bool /*binds*/) {});
   store_->journal().SaveAcceptor("next", true);
   for (int start = 0; start < 3; ++start) EXPECT_EQ(Restart().trust, DiskTrust::kCurrent);
   Reboot();

@@ -34,18 +34,42 @@ Head::Head(const ClusterConfig& config, const HeadOptions& options, const HeadPo
                  options.journal, ports.journal, *this, ports.now()),
       context_{config_, options.self, agreement_.ledger(), ports.log, ports.now},
       wan_(ports.wan),
-      region_(ports.region),
+      region_(&ports.region),
       orders_(context_, ports.to_stripe),
       reports_(config.stripes),
       needed_(context_, orders_, reports_),
       lockstep_(config.stripes, options.journal.shown),
-      contributor_(context_, nonce_, region_, orders_, reports_, data_),
       serving_(context_, agreement_, ports.journal, lockstep_, tenancy_, options.journal.shown),
       leading_(context_, agreement_, lockstep_, data_, agenda_,
                std::bind_front(&Head::SendAgenda, this), ports.unix_time_s),
       applied_at_(context_.now()),
       pacer_(config.regions[options.self].replica) {
   tenancy_.Follow(context_.ledger);
+  TakeRegion();
+}
+
+void Head::TakeRegion() {
+  contributor_ =
+      std::make_unique<Contributor>(context_, nonce_, *region_, orders_, reports_, data_);
+  claims_ = std::make_unique<SiteClaims>(agreement_, lockstep_, *region_);
+}
+
+// To the leader, a new nonce is a new process. So it makes the cuts that need this hub again, and
+// the next grant refuses the deltas whose pieces are gone.
+void Head::BeginShift(RegionalTier& region, std::uint64_t nonce) {
+  const Intake kept_intake = intake();
+  nonce_ = tenancy_.Sign(nonce);
+  region_ = &region;
+  agenda_.Clear();
+  orders_.Reset();
+  reports_ = StripeReports(config_.stripes);
+  dealer_ = BudgetDealer(config_.stripes);
+  lockstep_ = Lockstep(config_.stripes, serving_.shown());
+  serving_.Suspend();
+  current_ = false;
+  TakeRegion();
+  contributor_->SetIntake(kept_intake);
+  ledger_lags_ = awake_ = true;
 }
 
 void Head::SetRegions(const std::vector<RegionConfig>& regions) {
@@ -58,7 +82,8 @@ void Head::OnMessage(RegionId from, const proto::HubMessage& message) {
   switch (message.body_case()) {
     case proto::HubMessage::kAgreement:
       awake_ = true;
-      return agreement_.OnMessage(from, message.agreement(), context_.now());
+      if (InTouch()) agreement_.OnMessage(from, message.agreement(), context_.now());
+      return;
     case proto::HubMessage::kReport:
       awake_ = true;
       return leading_.OnReport(from, message.report());
@@ -71,6 +96,7 @@ void Head::OnMessage(RegionId from, const proto::HubMessage& message) {
 
 void Head::OnStripeReport(StripeId from, const proto::StripeReport& report) {
   awake_ = true;
+  attendance_.OnHeard(from);
   orders_.OnReport(from, report);
   if (report.course() == 0) return;  // It only asks for steps.
   reports_.Take(from, report);
@@ -86,9 +112,9 @@ bool Head::Settle() {
 
 void Head::Drain(bool drained) {
   const Intake intake = drained ? Intake::kLeavingSites : Intake::kAll;
-  if (departure_.begun() || intake == contributor_.intake()) return;
+  if (departure_.begun() || intake == contributor_->intake()) return;
   context_.log.info(drained ? "draining" : "resuming");
-  contributor_.SetIntake(intake);
+  contributor_->SetIntake(intake);
   awake_ = true;
 }
 
@@ -112,18 +138,31 @@ Shown Head::shown() const {
 void Head::Leave() {
   if (departure_.begun()) return;
   departure_.Begin(context_.now(), agenda_.ballot() != 0);
-  contributor_.SetIntake(Intake::kNone);
+  contributor_->SetIntake(Intake::kNone);
   awake_ = true;
 }
 
+bool Head::InTouch() const {
+  return reports_.complete() || !attendance_.was_complete() || attendance_.stays();
+}
+
+// Until every stripe has answered, a recovery would take a vote's payload for lost.
+bool Head::Informed() const {
+  return reports_.complete() ||
+         (attendance_.was_complete() && (agreement_.voting() || !config_.regions[self_].replica));
+}
+
 void Head::Advance() {
+  const bool complete = reports_.complete();
+  attendance_.Advance(complete, context_.ledger.version().value_or(0), context_.now());
   agreement_.OnTick(context_.now());
   LogDamage();
-  if (reports_.complete()) {
+  if (Informed()) {
     ConfirmAfterGap();
+    serving_.NoteLeader();
     SeekFirstWeights();
-    MoveModel();
-    if (leading_.Advance(current_, departure_.begun())) pacer_.Hurry();
+    if (complete) MoveModel();
+    if (leading_.Advance({current_, complete, departure_.begun()})) pacer_.Hurry();
     current_ = IsCurrent();
     Report();
     departure_.Note(context_.now(), agreement_.leader().has_value(), agenda_.may_go());
@@ -134,21 +173,24 @@ void Head::Advance() {
 void Head::SeekFirstWeights() {
   if (!reports_.want_first_weights() || context_.now() < seek_at_) return;
   seek_at_ = context_.now() + kSeekEvery;
-  region_.WantFirstWeights();
+  region_->WantFirstWeights();
 }
 
 void Head::MoveModel() {
   lockstep_.Compare(std::bind_front(&Head::AgreedDigest, this));
   serving_.Advance();
-  if (claims_.Advance()) contributor_.OnStranger();
-  const std::optional<Version> offer = serving_.OfferToRegion(claims_);
-  const bool adopting = contributor_.Advance(HasLeadersAgenda(), offer, serving_.oldest());
+  if (serving_.leaderless() || (confirmation_ && agreement_.Confirmed(*confirmation_)))
+    ledger_lags_ = false;
+  if (claims_->Advance()) contributor_->OnStranger();
+  const std::optional<Version> offer = serving_.OfferToRegion(*claims_);
+  const bool adopting = contributor_->Advance(HasLeadersAgenda(), offer, serving_.oldest());
   serving_.NoteShown(sketched());
   if (adopting) return;
   if (const std::optional<Version> wrong = lockstep_.RebuildIfWrong()) {
     context_.log.error("version {} is {} here but {} on a majority; rebuilding it", wrong->number,
                        wrong->digest.Hex(), AgreedDigest(wrong->number).value_or(Digest()).Hex());
   }
+  if (serving_.leaderless()) lockstep_.RebuildIfKeptInDoubt();
   lockstep_.Advance();
 }
 
@@ -164,6 +206,7 @@ void Head::SendOrders() {
   if (const proto::Manifest* pinned = agreement_.pinned()) needed_.Hold(*pinned);
   proto::Course course;
   course.set_recovered(agreement_.recovered());
+  course.set_ledger_lags(ledger_lags_ && config_.stripes > 1);
   // Alone, it could prove a checkpoint only by the ledger's digest of a later version.
   if (!agreement_.recovered() && !serving_.shown())
     course.set_unproven_from(std::max<std::uint64_t>(context_.ledger.tip().attested, 1) - 1);
@@ -178,7 +221,7 @@ void Head::SendOrders() {
 }
 
 void Head::Send(RegionId to, const proto::HubMessage& message) const {
-  wan_.Send(to, message.SerializeAsString());
+  if (InTouch()) wan_.Send(to, message.SerializeAsString());
 }
 
 void Head::Send(RegionId to, const proto::AgreementMessage& message) {
@@ -190,10 +233,11 @@ void Head::Send(RegionId to, const proto::AgreementMessage& message) {
 void Head::SendBulk(RegionId to, const proto::AgreementMessage& message) {
   proto::HubMessage wrapped;
   *wrapped.mutable_agreement() = message;
-  wan_.Send(to, BulkParcel(wrapped));
+  if (InTouch()) wan_.Send(to, BulkParcel(wrapped));
 }
 
 bool Head::Holds(const proto::Manifest* next) {
+  if (!reports_.complete()) return false;
   if (next != nullptr && next->has_payload() && !needed_.Hold(*next)) return false;
   const std::optional<VersionNumber> newest = context_.ledger.version();
   return !newest || reports_.Rebuild(*newest);
@@ -203,7 +247,7 @@ void Head::OnChosen(const proto::Manifest& manifest) {
   const bool had_grant = tenancy_.may_show();
   tenancy_.Follow(context_.ledger);
   if (!had_grant && tenancy_.may_show()) serving_.OnGranted();
-  contributor_.OnChosen(manifest);
+  contributor_->OnChosen(manifest);
   awake_ = true;
 }
 
@@ -217,7 +261,7 @@ void Head::OnAgenda(const proto::Agenda& agenda) {
   // With spares, work counts only once the hub has its grant, and a sketch would put that off.
   if (has_spares_ && !serving() && incarnation() == 0) agenda_.clear_sketch_bits();
   orders_.SetAgenda(agenda_);
-  contributor_.OnAgenda(agenda);
+  contributor_->OnAgenda(agenda);
   awake_ = true;
 }
 
@@ -290,6 +334,12 @@ proto::Report Head::MakeReport() {
   report.set_nonce(nonce_);
   report.set_ballot(agenda_.ballot());
   report.set_revision(agenda_.revision());
+  if (!reports_.complete()) {
+    report.set_stripe_cut_off(true);
+    // With this, its other stripes get slices for a few more versions.
+    if (serving_.shown()) *report.mutable_applied() = ToProto(*serving_.shown());
+    return report;
+  }
   report.set_voting(agreement_.voting());
   report.set_bytes_per_s(static_cast<float>(link_bytes_per_s()));
   report.set_current(current_);
@@ -303,11 +353,12 @@ proto::Report Head::MakeReport() {
     }
   }
   reports_.Describe(report);
-  contributor_.Describe(report);
+  if (attendance_.worker_is_silent()) report.set_stripe_cut_off(true);
+  contributor_->Describe(report);
   report.set_disk_failing(reports_.disk_failing());
   history_.Describe(report);
   data_.Describe(report);
-  claims_.Describe(config_, report);
+  claims_->Describe(config_, report);
   if (has_spares_ && !MayAskForGrant()) report.clear_wants_incarnation();
   return report;
 }
@@ -403,7 +454,7 @@ std::string Head::waiting_for() const {
                        applied()->number);
   }
   if (departure_.begun()) return "it is stopping";
-  if (contributor_.intake() != Intake::kAll) {
+  if (contributor_->intake() != Intake::kAll) {
     return fmt::format("it is {}; `headwater resume` undoes that",
                        at_rest() ? "drained" : "draining");
   }

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "agreement/agreement.h"
+#include "global/head/attendance.h"
 #include "global/head/contributor.h"
 #include "global/head/departure.h"
 #include "global/head/history_desk.h"
@@ -47,6 +48,12 @@ class Head : private AgreementHost {
   // Every stripe must be a new Stripe, and be linked already.
   Head(const ClusterConfig& config, const HeadOptions& options, const HeadPorts& ports);
 
+  // Goes on with another regional tier, under a new incarnation. The ledger and the lead stay. From
+  // now on, orders must go only to new Stripes, and reports come only from those. Until every
+  // stripe has reported, the hub neither votes nor shows a version. `nonce` is random.
+  void BeginShift(RegionalTier& region, std::uint64_t nonce);
+  [[nodiscard]] bool has_all_stripes() const { return reports_.complete(); }
+
   // The list of regions only grows, and its replicas stay.
   void SetRegions(const std::vector<RegionConfig>& regions);
 
@@ -60,9 +67,9 @@ class Head : private AgreementHost {
 
   // Stops calling sites for updates, or begins again. at_rest() tells when all have their verdicts.
   void Drain(bool drained);
-  [[nodiscard]] Intake intake() const { return contributor_.intake(); }
-  [[nodiscard]] bool at_rest() const { return contributor_.at_rest(); }
-  [[nodiscard]] bool unclosed() const { return contributor_.unclosed(); }
+  [[nodiscard]] Intake intake() const { return contributor_->intake(); }
+  [[nodiscard]] bool at_rest() const { return contributor_->at_rest(); }
+  [[nodiscard]] bool unclosed() const { return contributor_->unclosed(); }
   [[nodiscard]] bool closing_is_due() const { return agenda_.closing(); }
   // As Agreement::Vouch.
   Status Vouch();
@@ -94,9 +101,9 @@ class Head : private AgreementHost {
   // confirmed since it found its leader: what it heard before a cut may be far behind.
   [[nodiscard]] std::optional<VersionNumber> leaders_version() const;
   // Zero until the ledger has granted it.
-  [[nodiscard]] std::uint64_t incarnation() const { return contributor_.incarnation(); }
+  [[nodiscard]] std::uint64_t incarnation() const { return contributor_->incarnation(); }
   [[nodiscard]] bool superseded() const {
-    return contributor_.superseded() || agreement_.displaced();
+    return contributor_->superseded() || agreement_.displaced();
   }
   // As Agreement::unanswered, once the hub has begun to ask.
   [[nodiscard]] bool unanswered() const { return reports_.complete() && agreement_.unanswered(); }
@@ -104,12 +111,12 @@ class Head : private AgreementHost {
   [[nodiscard]] double link_bytes_per_s() const { return dealer_.bytes_per_s(context_.now()); }
   [[nodiscard]] proto::Damage damage() const;
   [[nodiscard]] bool disk_failing() const { return reports_.disk_failing(); }
-  [[nodiscard]] const Divergence& divergence() const { return contributor_.divergence(); }
+  [[nodiscard]] const Divergence& divergence() const { return contributor_->divergence(); }
   // Names the hubs of another history, in a sentence. Empty if none is heard.
   [[nodiscard]] std::string Estrangement() const;
   // Whether the leader has found this hub's link too thin to follow the run.
   [[nodiscard]] bool left_behind() const { return agenda_.left_behind(); }
-  [[nodiscard]] std::optional<Version> sketched() const { return contributor_.sketched(); }
+  [[nodiscard]] std::optional<Version> sketched() const { return contributor_->sketched(); }
   // Why the model isn't advancing here, in a sentence. Empty if nothing is known to be wrong.
   [[nodiscard]] std::string waiting_for() const;
 
@@ -121,12 +128,14 @@ class Head : private AgreementHost {
   // From its grant on, the region must hear each verdict.
   [[nodiscard]] bool MaySkip() const override { return incarnation() == 0; }
   // Until every stripe has answered, agreement would take a vote's payload for lost.
-  [[nodiscard]] bool Informed() const override { return reports_.complete(); }
+  [[nodiscard]] bool Informed() const override;
 
   void Send(RegionId to, const proto::HubMessage& message) const;
   void SendAgenda(RegionId to, proto::Agenda agenda);
   void OnAgenda(const proto::Agenda& agenda);
+  void TakeRegion();
   void OnApplied();
+  [[nodiscard]] bool InTouch() const;
   void Advance();
   void SeekFirstWeights();
   void MoveModel();
@@ -148,22 +157,24 @@ class Head : private AgreementHost {
   Agreement agreement_;
   HeadContext context_;
   Wan& wan_;
-  RegionalTier& region_;
+  RegionalTier* region_;
   StripeOrders orders_;
   StripeReports reports_;
+  Attendance attendance_{config_.stripes, config_.checkpoint_every, context_.now()};
   BudgetDealer dealer_{config_.stripes};
   NeededPayloads needed_;
   HistoryDesk history_{context_, reports_};
   DataDesk data_{context_};
   Lockstep lockstep_;
-  Contributor contributor_;
-  SiteClaims claims_{agreement_, lockstep_, region_};
+  std::unique_ptr<Contributor> contributor_;
+  std::unique_ptr<SiteClaims> claims_;
   Serving serving_;
   proto::Agenda agenda_;
   Leading leading_;
   Departure departure_;
 
   bool awake_ = true;
+  bool ledger_lags_ = true;  // As in proto::Course.
   Instant seek_at_;
 
   bool current_ = false;

@@ -16,7 +16,7 @@ constexpr std::size_t kAgreedKept = 64;
 
 }  // namespace
 
-bool Leading::Advance(bool current, bool leaving) {
+bool Leading::Advance(const Own& own) {
   if (!agreement_.leading()) {
     coordinator_.reset();
     return false;
@@ -28,13 +28,13 @@ bool Leading::Advance(bool current, bool leaving) {
                          context_.now(), agenda_.ballot());
   }
   Coordinator& coordinator = coordinator_.value();
-  if (leaving) coordinator.WindDown(context_.self);
+  if (own.leaving) coordinator.WindDown(context_.self);
   coordinator.MindRoutes(context_.self, context_.now());
-  CarryOut(coordinator.Advance(agreement_.can_propose(), context_.now()), current);
+  CarryOut(coordinator.Advance(agreement_.can_propose(), context_.now()), own);
   return begins;
 }
 
-void Leading::CarryOut(Coordinator::Effects effects, bool current) {
+void Leading::CarryOut(Coordinator::Effects effects, const Own& own) {
   for (const std::string& event : effects.events) context_.log.warn("{}", event);
   for (auto& [to, agenda] : effects.agendas) send_(to, std::move(agenda));
   if (effects.successor) {
@@ -42,7 +42,7 @@ void Leading::CarryOut(Coordinator::Effects effects, bool current) {
     agreement_.HandOver(*effects.successor);
   }
   if (!effects.successor && agreement_.can_propose()) {
-    Attest(current, effects.proposal);
+    Attest(own, effects.proposal);
     coordinator_.value().AddData(effects.proposal, *data_.Positions(), context_.now());
   }
   if (!effects.proposal) return;
@@ -65,16 +65,17 @@ bool Leading::OnOwnReport(const proto::Report& report) {
 }
 
 // Reports pass over some versions, so a leader that keeps up goes by those that it has applied.
-std::vector<Version> Leading::Attestable(bool current) const {
+std::vector<Version> Leading::Attestable(const Own& own) const {
   const std::uint64_t first = context_.ledger.tip().attested;
   if (const std::optional<Version> newest = coordinator_.value().DigestOfTheFew(context_.now());
       newest && newest->number >= first) {
     return {*newest};
   }
   std::vector<Version> versions = lockstep_.Matched(first);
-  const bool far_behind = std::ranges::count(agenda_.far_behind(), context_.self) > 0;
+  const bool far_behind =
+      !own.has_all_stripes || std::ranges::count(agenda_.far_behind(), context_.self) > 0;
   // A restore must not wait for a leader that is behind to compute it too.
-  if (!far_behind && (current || !coordinator_.value().awaits_digest())) return versions;
+  if (!far_behind && (own.current || !coordinator_.value().awaits_digest())) return versions;
   for (const Version& version : agreed_) {
     if (version.number >= (versions.empty() ? first : versions.back().number + 1) &&
         version.number <= context_.ledger.version()) {
@@ -86,8 +87,8 @@ std::vector<Version> Leading::Attestable(bool current) const {
 
 // Digests ride on the next manifest. They get one of their own if none is in sight, since a hub
 // that has loaded a checkpoint may be waiting for them.
-void Leading::Attest(bool current, std::optional<proto::Manifest>& proposal) {
-  const std::vector<Version> versions = Attestable(current);
+void Leading::Attest(const Own& own, std::optional<proto::Manifest>& proposal) {
+  const std::vector<Version> versions = Attestable(own);
   if (versions.empty()) {
     attest_since_ = context_.now();
     return;

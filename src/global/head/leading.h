@@ -17,6 +17,12 @@ namespace headwater {
 
 class Leading {
  public:
+  // The state of the leader's own hub.
+  struct Own {
+    bool current = false;
+    bool has_all_stripes = false;
+    bool leaving = false;
+  };
   // It also gets the agendas for this hub.
   using SendAgenda = std::function<void(RegionId to, proto::Agenda agenda)>;
 
@@ -32,9 +38,8 @@ class Leading {
         send_(std::move(send)),
         unix_time_s_(std::move(unix_time_s)) {}
 
-  // `current` and `leaving` are of this hub, as in its report. Returns whether it has just begun
-  // to lead.
-  bool Advance(bool current, bool leaving);
+  // Returns whether it has just begun to lead.
+  bool Advance(const Own& own);
   void OnReport(RegionId from, const proto::Report& report);
   // Returns whether this hub leads, and so has taken it.
   bool OnOwnReport(const proto::Report& report);
@@ -45,9 +50,9 @@ class Leading {
   }
 
  private:
-  void CarryOut(Coordinator::Effects effects, bool current);
-  [[nodiscard]] std::vector<Version> Attestable(bool current) const;
-  void Attest(bool current, std::optional<proto::Manifest>& proposal);
+  void CarryOut(Coordinator::Effects effects, const Own& own);
+  [[nodiscard]] std::vector<Version> Attestable(const Own& own) const;
+  void Attest(const Own& own, std::optional<proto::Manifest>& proposal);
 
   const HeadContext& context_;
   Agreement& agreement_;

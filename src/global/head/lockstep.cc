@@ -20,6 +20,7 @@ bool Lockstep::Take(StripeId stripe, const proto::StripeReport& report) {
   if (report.shard_digests().empty()) return false;
   position.version = report.applied();
   position.loaded = report.loaded();
+  position.kept = report.kept_model();
   position.shard_digests.clear();
   for (const auto& digest : report.shard_digests()) {
     position.shard_digests.push_back(FromProto(digest));
@@ -95,18 +96,25 @@ std::optional<Version> Lockstep::RebuildIfWrong() {
   if (!wrong_) return std::nullopt;
   // The checkpoint is to blame if it never gave a match, or if replaying from it didn't help.
   const bool proven = matched_ > loaded_ && !last_wrong_;
-  rebuild_from_ =
-      proven ? matched_.value() : VersionNumber(std::max<VersionNumber>(loaded_, 1) - 1);
+  Rebuild(proven ? matched_.value() : VersionNumber(std::max<VersionNumber>(loaded_, 1) - 1));
   last_wrong_ = wrong_->number;
+  shown_.reset();
+  return std::exchange(wrong_, std::nullopt);
+}
+
+void Lockstep::RebuildIfKeptInDoubt() {
+  if (at_end() && !sound() && std::ranges::any_of(stripes_, &Position::kept)) Rebuild(UINT64_MAX);
+}
+
+void Lockstep::Rebuild(VersionNumber trusted_through) {
+  rebuild_from_ = trusted_through;
   ++rebuilds_;
   std::ranges::fill(stripes_, Position{});
   target_.reset();
   applied_.reset();
   matched_.reset();
-  shown_.reset();
   reproduced_.reset();
   recent_digests_.clear();
-  return std::exchange(wrong_, std::nullopt);
 }
 
 void Lockstep::Describe(proto::Course& course) const {

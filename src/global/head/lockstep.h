@@ -27,6 +27,9 @@ class Lockstep {
   void Compare(const Truth& truth);
   // If a version was wrong here, it is returned, and the stripes rebuild the model.
   std::optional<Version> RebuildIfWrong();
+  // For a hub that can't ask a majority. A kept model may be past all versions whose digests the
+  // hub knows. The stripes then rebuild it from their disks, which leads through those versions.
+  void RebuildIfKeptInDoubt();
   void Describe(proto::Course& course) const;
 
   // The last version that all stripes held at once.
@@ -52,7 +55,10 @@ class Lockstep {
     std::vector<Digest> shard_digests;
     std::optional<VersionNumber> next_move;
     VersionNumber loaded = 0;
+    bool kept = false;
   };
+
+  void Rebuild(VersionNumber trusted_through);
 
   std::vector<Position> stripes_;
   std::optional<Version> shown_;

@@ -33,8 +33,11 @@ bool Serving::caught_up() const {
          lockstep_.applied().value().number >= std::max(*must_reach_, offered_);
 }
 
-void Serving::Advance() {
+void Serving::NoteLeader() {
   if (agreement_.leader()) led_at_ = context_.now();
+}
+
+void Serving::Advance() {
   if (lockstep_.wrong()) served_.reset();
   if (!agreement_.recovered() || !lockstep_.sound()) return;
   if (!must_reach_) {

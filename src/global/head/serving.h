@@ -26,6 +26,10 @@ class Serving {
         shown_(shown),
         led_at_(context.now()) {}
 
+  // Call it after each tick of the agreement.
+  void NoteLeader();
+  // The stripes are new, so it shows nothing until they are back where it was.
+  void Suspend() { served_.reset(); }
   // Begins to serve, or moves on to the version that the stripes hold, if the rule allows it.
   void Advance();
   // The version that the region may train from, if all stripes hold it.
@@ -37,8 +41,8 @@ class Serving {
   // As in Head. Returns whether the hub now trusts its own disk.
   bool OnShownElsewhere(const Shown& others);
 
-  // It stays while a later version is in doubt, and ends only if the model proves wrong. A region
-  // that is cut off may train without it.
+  // It stays while a later version is in doubt, and ends with the shift or if the model proves
+  // wrong. A region that is cut off may train without it.
   [[nodiscard]] const std::optional<Version>& served() const { return served_; }
   [[nodiscard]] bool serves_applied() const { return served_ && served_ == lockstep_.applied(); }
   // The newest, also by earlier processes if the disk says.
@@ -50,9 +54,10 @@ class Serving {
     return tenancy_.may_show() ? must_reach_ : std::nullopt;
   }
   [[nodiscard]] bool caught_up() const;
+  // For longer than it takes to find one.
+  [[nodiscard]] bool leaderless() const;
 
  private:
-  [[nodiscard]] bool leaderless() const;
   [[nodiscard]] bool belongs() const;
 
   const HeadContext& context_;

@@ -35,6 +35,18 @@ proto::Course CourseOf(proto::Course course, StripeId stripe, std::uint32_t stri
 StripeOrders::StripeOrders(const HeadContext& context, Send send)
     : context_(context), send_(std::move(send)), budgets_sent_(context.config.stripes) {}
 
+void StripeOrders::Reset() {
+  agenda_.reset();
+  task_.reset();
+  outlook_.Clear();
+  outlook_sent_.clear();
+  for (StripeId stripe = 0; stripe < context_.config.stripes; ++stripe) steps_.Reset(stripe);
+  manifests_sent_ = 0;
+  std::ranges::fill(budgets_sent_, 0);
+  kept_sent_ = {};
+  course_.reset();
+}
+
 void StripeOrders::Flush(proto::Course course, const BudgetDealer& dealer) {
   const std::uint32_t stripes = context_.config.stripes;
   Batch batch(stripes);
@@ -42,7 +54,7 @@ void StripeOrders::Flush(proto::Course course, const BudgetDealer& dealer) {
   AddVerdicts(batch);
   AddHistory(batch);
   std::string bytes = course.SerializeAsString();
-  const bool new_course = serial_ == 0 || bytes != course_;
+  const bool new_course = bytes != course_;
   if (new_course) course.set_serial(++serial_);
   course_ = std::move(bytes);
   const std::string outlook = outlook_.SerializeAsString();

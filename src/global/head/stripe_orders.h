@@ -20,6 +20,8 @@ class StripeOrders {
 
   StripeOrders(const HeadContext& context, Send send);
 
+  // The stripes are new, and know nothing. Serials go on.
+  void Reset();
   void OnReport(StripeId from, const proto::StripeReport& report) { steps_.OnReport(from, report); }
   // These go with the next Flush. The agenda must be valid for the ledger's layout.
   void SetAgenda(const proto::Agenda& agenda) { agenda_ = agenda; }
@@ -49,7 +51,7 @@ class StripeOrders {
   std::uint64_t manifests_sent_ = 0;
   std::vector<std::uint64_t> budgets_sent_;                                // Their serials.
   std::pair<std::shared_ptr<const KeptVersions>, std::size_t> kept_sent_;  // With the restores.
-  std::string course_;
+  std::optional<std::string> course_;
   std::uint64_t serial_ = 0;
 };
 

@@ -16,8 +16,48 @@ bool IsStep(const PayloadId& payload) {
 
 }  // namespace
 
-Applier::Applier(const StripeContext& context, Archive& archive, const Chain& chain)
-    : context_(context), archive_(archive), chain_(chain) {}
+Applier::Applier(const StripeContext& context, Archive& archive, const Chain& chain,
+                 std::shared_ptr<KeptModel> kept)
+    : context_(context), archive_(archive), chain_(chain), kept_(std::move(kept)) {}
+
+std::shared_ptr<KeptModel> Applier::TakeModel() {
+  if (!origin_) return std::move(kept_);
+  if (!held_ && !kept_) return nullptr;  // It was given up.
+  return std::make_shared<KeptModel>(KeptModel{std::move(model_), *origin_});
+}
+
+bool Applier::KeptFits() const {
+  const auto& [version, checkpoint, loaded] = kept_->origin;
+  return version <= context_.book.version() && context_.book.at(version).checkpoint == checkpoint;
+}
+
+void Applier::MindKept(const proto::Course& course) {
+  const KeptModel::Origin origin = kept_->origin;
+  if (!KeptFits()) {
+    if (!course.ledger_lags()) kept_.reset();
+    return;
+  }
+  if (!course.has_target() || course.target() < origin.version) return;
+  busy_ = true;
+  context_.jobs.Run(
+      Queue::kModel,
+      [this, kept = kept_]() -> std::optional<Checkpointer::Held> {
+        if (!kept->model.Intact()) return std::nullopt;
+        model_ = std::move(kept->model);
+        origin_ = kept->origin;
+        return {{origin_->version, model_.shard_digests(), model_.momentum_digests()}};
+      },
+      [this, origin](std::optional<Checkpointer::Held> held) {
+        busy_ = false;
+        context_.wake();
+        kept_.reset();
+        if (!held) return Reload(origin.version);
+        context_.log.info("it goes on from version {}, which it has in memory", origin.version);
+        held_ = std::move(held);
+        loaded_ = origin.loaded;
+        from_kept_ = true;
+      });
+}
 
 void Applier::Advance(const proto::Course& course) {
   unproven_from_ =
@@ -26,7 +66,8 @@ void Applier::Advance(const proto::Course& course) {
   if (std::exchange(rebuilds_, course.rebuilds()) != course.rebuilds()) {
     Distrust(course.trusted_through());
   }
-  if (context_.now() < read_at_) return;
+  if (kept_) MindKept(course);
+  if (kept_ || context_.now() < read_at_) return;
   if (held_) checkpointer_.Advance(*held_);
   if (checkpointer_.needs_model() || !course.has_target()) return;
   if (const std::optional<PayloadId> payload = NextMove(course.target())) Move(*payload);
@@ -36,7 +77,10 @@ void Applier::Describe(proto::StripeReport& report) {
   report.set_rebuilds(rebuilds_);
   if (held_) report.set_applied(held_->version);
   report.set_loaded(loaded_);
-  if (const std::optional<std::uint64_t> newest = context_.book.version()) {
+  report.set_kept_model(from_kept_);
+  if (kept_) {
+    if (KeptFits()) report.set_next_move(kept_->origin.version);
+  } else if (const std::optional<std::uint64_t> newest = context_.book.version()) {
     if (const auto payload = NextMove(*newest)) report.set_next_move(payload->version);
   }
   if (!held_ || std::exchange(reported_, true)) return;
@@ -66,23 +110,28 @@ void Applier::Move(const PayloadId& payload) {
   // The ledger has the digest of a restore's payload, as it has a step's.
   const StepBook& book = context_.book;
   const bool checked = book.at(payload.version).restores != 0 && !book.LacksDigest(payload.version);
+  const std::uint64_t loaded = IsStep(payload) ? loaded_ : checked ? 0 : payload.version;
+  const KeptModel::Origin origin{payload.version, book.at(payload.version).checkpoint, loaded};
   const auto intact = std::make_shared<bool>(true);
   context_.jobs.Run(
       Queue::kModel,
-      [this, payload, intact, layout = context_.book.layout(),
+      [this, payload, intact, origin, layout = context_.book.layout(),
        rule = context_.book.Rule(payload.version)]() -> Result<Checkpointer::Held> {
         *intact = !IsStep(payload) || model_.Intact();
-        if (*intact) HW_TRY(Take(payload, layout, rule));
+        origin_.reset();
+        if (!*intact) return Checkpointer::Held();
+        HW_TRY(Take(payload, layout, rule));
+        origin_ = origin;
         return Checkpointer::Held{payload.version, model_.shard_digests(),
                                   model_.momentum_digests()};
       },
-      [this, payload, intact, checked](Result<Checkpointer::Held> digests) {
+      [this, payload, intact, loaded](Result<Checkpointer::Held> digests) {
         busy_ = false;
         context_.wake();
-        if (!*intact) return Reload();
+        if (!*intact) return Reload(held_.value().version);
         if (digests.ok()) {
           held_ = *std::move(digests);
-          if (!IsStep(payload)) loaded_ = checked ? 0 : payload.version;
+          loaded_ = loaded;
           reported_ = false;
           return;
         }
@@ -123,11 +172,11 @@ Status Applier::Take(const PayloadId& payload, std::shared_ptr<const Layout> lay
 }
 
 // The checkpoints are sound, since each copy for them was checked.
-void Applier::Reload() {
+void Applier::Reload(std::uint64_t version) {
   context_.log.error(
       "the model has changed in this machine's memory since version {}; rebuilding it from the "
       "disk. Check the memory",
-      held_.value().version);
+      version);
   checkpointer_.Forget();
   held_.reset();
 }
@@ -142,6 +191,8 @@ void Applier::Distrust(std::uint64_t trusted_through) {
   }
   for (const Digest& name : suspect) archive_.SetAside(name);
   held_.reset();
+  kept_.reset();
+  from_kept_ = false;
 }
 
 }  // namespace headwater

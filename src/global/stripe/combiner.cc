@@ -47,6 +47,12 @@ void Combiner::OnAgenda(const proto::Agenda& agenda) {
   }
 }
 
+void Combiner::Retire() {
+  for (const auto& [name, task] : tasks_) {
+    if (task.open && !task.cut.proposed()) CancelSlices(name);
+  }
+}
+
 // Whether the leader has given up this step, or another was chosen in its place.
 bool Combiner::Lost(const PayloadId& step) const {
   const StepBook& book = context_.book;

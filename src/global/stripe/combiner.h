@@ -18,6 +18,8 @@ class Combiner {
 
   // Agendas must come in order, and be valid for this stripe's layout.
   void OnAgenda(const proto::Agenda& agenda);
+  // The leader will make its open cuts again.
+  void Retire();
   void OnPiece(RegionId from, const DeltaId& delta, std::uint32_t shard, Blob bytes);
   void OnSlice(RegionId from, const PayloadId& step, std::uint32_t shard, Blob bytes);
   // `needed` names steps that agreement may yet choose, whatever the agenda says.

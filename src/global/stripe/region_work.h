@@ -24,6 +24,7 @@ class RegionWork {
   void OnWant(RegionId from, const proto::WantPieces& want) { scatter_.OnWant(from, want); }
   void OnSlice(ArrivedSlice slice);
   void Advance();
+  void Retire() { scatter_.DropAll(); }
   [[nodiscard]] Sketch& sketch() { return sketch_; }
   [[nodiscard]] const Sketch& sketch() const { return sketch_; }
 

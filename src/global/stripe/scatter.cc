@@ -20,11 +20,18 @@ void Scatter::Add(const DeltaId& delta, std::uint64_t aimed_version, Shards piec
 void Scatter::DropJudged() {
   std::erase_if(deltas_, [this](const auto& entry) {
     if (!context_.book.Judged(NeededUntil(entry.first))) return false;
-    for (RegionId owner = 0; owner < context_.regions(); ++owner) {
-      context_.wan.Cancel(PieceGroup(entry.first.sequence, owner));
-    }
+    Cancel(entry.first);
     return true;
   });
+}
+
+void Scatter::DropAll() {
+  for (const auto& [id, delta] : std::exchange(deltas_, {})) Cancel(id);
+}
+
+void Scatter::Cancel(const DeltaId& delta) {
+  for (RegionId owner = 0; owner < context_.regions(); ++owner)
+    context_.wan.Cancel(PieceGroup(delta.sequence, owner));
 }
 
 void Scatter::Follow(const proto::Agenda& agenda) {

@@ -16,6 +16,7 @@ class Scatter {
 
   void Add(const DeltaId& delta, std::uint64_t aimed_version, Shards pieces);
   void DropJudged();
+  void DropAll();
   // Sends each piece that its owner under `agenda` hasn't been sent.
   void Follow(const proto::Agenda& agenda);
   void OnWant(RegionId from, const proto::WantPieces& want);
@@ -27,6 +28,7 @@ class Scatter {
     std::vector<std::optional<RegionId>> sent_to;
   };
 
+  void Cancel(const DeltaId& delta);
   void Send(const DeltaId& id, const Outgoing& delta, std::uint32_t shard, RegionId owner);
 
   const StripeContext& context_;

@@ -9,6 +9,9 @@ namespace {
 constexpr std::uint64_t kStepsOnTheWay = 2;  // To a hub that keeps up.
 constexpr std::uint64_t kLinksAtOnce = 256;
 
+// So that the head notices soon if a worker stops.
+constexpr Duration kReportEvery = std::chrono::milliseconds(200);
+
 // Whether it is there, to be fetched now.
 bool Lists(const std::vector<WantedPayload>& wanted, const WantedPayload& payload) {
   return std::ranges::any_of(wanted, [&](const WantedPayload& each) {
@@ -37,7 +40,7 @@ Stripe::Stripe(const ClusterConfig& config, StripeOptions options, const StripeP
       chain_(context_, archive_),
       fetcher_(context_, archive_),
       catch_up_(context_, archive_, chain_),
-      applier_(context_, archive_, chain_),
+      applier_(context_, archive_, chain_, std::move(options.kept)),
       combiner_(context_, archive_),
       region_work_(context_, ports.region, applier_, combiner_),
       first_weights_(context_, archive_, ports.region, std::move(options.first_weights)) {}
@@ -103,6 +106,12 @@ void Stripe::OnParcel(RegionId from, const std::string& header, Blob body) {
   }
 }
 
+void Stripe::Retire() {
+  combiner_.Retire();
+  region_work_.Retire();
+  context_.wan.SetShare(1.0 / config_.stripes);
+}
+
 void Stripe::OnTick() {
   awake_ = true;
   Settle();
@@ -122,6 +131,7 @@ bool Stripe::KnowsItsVersions() const {
   };
   need(0);
   need(applier_.applied().value_or(0));
+  need(applier_.kept_version().value_or(0));
   if (task_) need(task_->adopt().sketched());
   for (const auto& [name, entry] : archive_.entries()) need(entry.id.version);
   for (const proto::Kept& kept : book_.kept()) need(kept.version());
@@ -283,7 +293,9 @@ void Stripe::Report() {
 void Stripe::Send(proto::StripeReport report) {
   report.mutable_wants_steps()->Assign(book_.wanted().begin(), book_.wanted().end());
   std::string bytes = report.SerializeAsString();
-  if (bytes == reported_bytes_ && !report.has_done()) return;
+  const bool due = book_.stripe() != 0 && context_.now() >= report_at_;
+  if (bytes == reported_bytes_ && !report.has_done() && !due) return;
+  report_at_ = context_.now() + kReportEvery;
   reported_bytes_ = std::move(bytes);
   to_head_(report);
   reported_ = std::move(report);

@@ -33,6 +33,7 @@ struct StripeOptions {
   RegionId self = 0;
   StripeId stripe = 0;
   GivenStart first_weights;
+  std::shared_ptr<KeptModel> kept;
 };
 
 class Stripe {
@@ -53,6 +54,11 @@ class Stripe {
   void OnTick();
   // Acts on what has happened. Call after the receivers above, and after a job's `done`.
   void Settle();
+
+  // Its shift is over, so it forgets the parcels that no version will need.
+  void Retire();
+  // As Applier::TakeModel.
+  std::shared_ptr<KeptModel> TakeModel() { return applier_.TakeModel(); }
 
   // The shards that it lacks of a payload.
   struct Gap {
@@ -108,6 +114,7 @@ class Stripe {
   LocalFirstWeights first_weights_;
 
   bool awake_ = false;
+  Instant report_at_;  // Even with no news.
   proto::Course course_;
   std::uint64_t last_cut_ = 0;
   std::uint64_t share_serial_ = 0;

@@ -10,6 +10,7 @@ struct Ending {
   // What its machine does next.
   enum class Next : std::uint8_t {
     kStartAgain,
+    kAwaitHead,  // A worker keeps its store and its model for the next one.
     kWithdraw,   // As Placement::Withdraw.
     kSupersede,  // As Placement::Supersede.
     kExit,       // The process can't go on.

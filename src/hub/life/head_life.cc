@@ -13,39 +13,34 @@ void HeadLife::OnProgress(Progress progress) {
   // Until a hub is whole, the machines that it replaced keep the better claims. With spares, it
   // asks for no grant before that.
   if (!progress.whole && !rules_.has_spares) progress.incarnation = progress_.incarnation;
+  progress.superseded = progress.superseded || progress_.superseded;
   if (progress.estrangement.empty()) progress.estrangement = progress_.estrangement;
   progress_ = std::move(progress);
 }
 
-void HeadLife::OnLost(StripeId stripe, const std::string& cause) { lost_.emplace(stripe, cause); }
-
 HeadLife::Effects HeadLife::OnTick(const Facts& facts, Instant now) {
   const bool aside = facts.outranked_by != 0;
+  // A head that lacks a stripe must not keep the region's sessions from one that has them all.
   candidacy_.Advance(
-      {.votes = progress_.votes,
-       .could_vote = facts.could_vote,
+      {.votes = facts.has_crew && progress_.votes,
+       .could_vote = facts.has_crew && facts.could_vote,
        .unanswered = progress_.unanswered,
-       .disk_works = !facts.stalled && !progress_.disk_failing,
+       .disk_works = facts.has_crew && !facts.stalled && !progress_.disk_failing,
        .isolated = facts.isolated,
        .has_sites = facts.has_sites,
        .claimed = facts.claimed,
        .granted = progress_.incarnation,
        .outranked_by = aside ? std::optional(Standing::OfRank(facts.outranked_by)) : std::nullopt},
       now);
-  Effects effects{.ending = OwnEnding(facts.stalled)};
+  Effects effects{.ending = OwnEnding(facts)};
   if (std::exchange(aside_, aside) != aside) effects.aside = aside;
   if (effects.ending) return effects;
-  const Title title{progress_.incarnation, candidacy_.standing().rank()};
+  const Title title{facts.has_crew ? progress_.incarnation : 0, candidacy_.standing().rank()};
   if (std::exchange(told_, title) != title) effects.title = title;
-  // One lost stripe makes the whole hub start again.
-  if (!lost_.empty()) {
-    const auto& [stripe, cause] = *lost_.begin();
-    effects.ending = {fmt::format("the link to stripe {} ended: {}", stripe, cause)};
-  }
   return effects;
 }
 
-std::optional<Ending> HeadLife::OwnEnding(bool stalled) const {
+std::optional<Ending> HeadLife::OwnEnding(const Facts& facts) const {
   if (candidacy_.withdraws())
     return Ending{"the other regions work with another head of this one", Ending::Next::kWithdraw};
   if (progress_.superseded)
@@ -58,7 +53,8 @@ std::optional<Ending> HeadLife::OwnEnding(bool stalled) const {
   }
   if (progress_.left)
     return Ending{progress_.at_rest ? "it was asked to" : "it was asked to, and no leader answers"};
-  if (leaving_ && stalled) return Ending{"it was asked to, and its disk holds it up"};
+  if (leaving_ && !facts.has_crew) return Ending{"it was asked to, and lacks a stripe"};
+  if (leaving_ && facts.stalled) return Ending{"it was asked to, and its disk holds it up"};
   return std::nullopt;
 }
 

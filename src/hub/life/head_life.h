@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <string>
 
@@ -38,6 +37,7 @@ class HeadLife {
   // What can be known while the Head hangs.
   struct Facts {
     bool stalled = false;
+    bool has_crew = true;     // As Crew::whole.
     bool could_vote = false;  // These four as in Candidacy.
     bool isolated = false;
     bool has_sites = false;
@@ -63,19 +63,23 @@ class HeadLife {
   HeadLife(Rules rules, Instant now);
 
   void OnProgress(Progress progress);
-  // The link to that stripe's worker has ended.
-  void OnLost(StripeId stripe, const std::string& cause);
+  // Its Head has left the last shift, whose incarnation no new worker may claim.
+  void OnShiftEnded() { progress_.incarnation = 0; }
+  // Its new workers have yet to hear their title.
+  void OnShiftBegun() {
+    told_ = {};
+    aside_ = false;
+  }
   // The hub is asked to stop, here or at a worker.
   void OnLeave() { leaving_ = true; }
   [[nodiscard]] Effects OnTick(const Facts& facts, Instant now);
 
  private:
-  [[nodiscard]] std::optional<Ending> OwnEnding(bool stalled) const;
+  [[nodiscard]] std::optional<Ending> OwnEnding(const Facts& facts) const;
 
   Rules rules_;
   Candidacy candidacy_;
   Progress progress_;
-  std::map<StripeId, std::string> lost_;
   bool leaving_ = false;
   bool aside_ = false;
   Title told_;

@@ -38,7 +38,7 @@ LifeCycle::Effects LifeCycle::OnTick(const Facts& facts, Instant now) {
     stage_ = Stage::kGathering;
     effects.emplace_back(*assignment_);
   } else if (stage_ == Stage::kServing && facts.offered) {
-    const Effects ended = OnEnded({"a head has started anew"});
+    const Effects ended = OnEnded({"a head has started anew", Ending::Next::kAwaitHead});
     effects.insert(effects.end(), ended.begin(), ended.end());
   }
   return effects;
@@ -112,6 +112,7 @@ LifeCycle::Effects LifeCycle::OnEnded(const Ending& ending) {
   const std::uint64_t stint = assignment_.value().stint;
   switch (ending.next) {
     case Ending::Next::kStartAgain:
+    case Ending::Next::kAwaitHead:
       break;
     case Ending::Next::kWithdraw:
       effects.emplace_back(Withdraw{stint});
@@ -125,7 +126,13 @@ LifeCycle::Effects LifeCycle::OnEnded(const Ending& ending) {
       break;
   }
   effects.emplace_back(Log{spdlog::level::warn, "the hub stops here, as " + ending.cause});
-  Rest({}, effects);
+  if (ending.next == Ending::Next::kAwaitHead && !finishing_) {
+    stage_ = Stage::kGathering;
+    waiting_for_ = kStarting;
+    effects.emplace_back(Regather());
+  } else {
+    Rest({}, effects);
+  }
   return effects;
 }
 

@@ -28,7 +28,7 @@ class LifeCycle {
     std::string disk;  // Its name, for messages.
   };
 
-  // After the last comes the first.
+  // After the last comes the first, or the second at a worker that has only lost its head.
   enum class Stage : std::uint8_t {
     kResting,    // Nothing is open.
     kGathering,  // Its disk is open, and it waits for the hub's other machines.
@@ -69,6 +69,8 @@ class LifeCycle {
   struct Start {};
   // Asks the stripe that serves to finish its hub's work, and then to end.
   struct Finish {};
+  // Stops a worker, but keeps its disk open and its model in memory. It gathers again. OnFailed.
+  struct Regather {};
   // Stops the stripe, if it serves, and closes all that Open opened.
   struct Close {};
   // Writes the place to the disk. OnNotRecorded.
@@ -96,7 +98,7 @@ class LifeCycle {
     spdlog::level::level_enum level = spdlog::level::info;
     std::string text;
   };
-  using Effect = std::variant<Open, Start, Finish, Close, Record, ForgetDrain, Listen,
+  using Effect = std::variant<Open, Start, Finish, Regather, Close, Record, ForgetDrain, Listen,
                               StopListening, Withdraw, Supersede, GiveUp, Exit, Log>;
   using Effects = std::vector<Effect>;
 

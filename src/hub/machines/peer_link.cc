@@ -117,8 +117,8 @@ Status PeerLink::OnFrame(const proto::PeerPiece& header, Bytes& piece) {
 }
 
 void PeerLink::OnTick() {
-  if (silent_for() > silence_) {
-    End({ErrorCode::kUnavailable, fmt::format("it was silent for {} s", ToSeconds(silence_))});
+  if (const Duration patience = patience_; silent_for() > patience) {
+    End({ErrorCode::kUnavailable, fmt::format("it was silent for {} s", ToSeconds(patience))});
   } else if (queued() == 0 && !refused_) {
     Send({});
   }

@@ -34,6 +34,8 @@ class PeerLink : public FrameLoop<proto::PeerPiece, proto::PeerPiece> {
   static std::shared_ptr<PeerLink> Accept(asio::io_context& io, const TlsContext& tls,
                                           std::shared_ptr<Channel> channel, Duration silence);
 
+  // From now on, or from the end of its dial, it bears this much silence.
+  void Bear(Duration silence) { patience_ = silence; }
   void Send(const proto::PeerFrame& frame);
   // Frames wait while there is no receiver. When this returns, the one before is not running. A
   // receiver may not call it.
@@ -71,6 +73,7 @@ class PeerLink : public FrameLoop<proto::PeerPiece, proto::PeerPiece> {
 
   const TlsContext tls_;
   const Duration silence_;
+  std::atomic<Duration> patience_ = silence_;
 
   // Only for the link's thread.
   std::string arriving_;  // The pieces of a frame so far.

@@ -6,7 +6,9 @@
 #include <charconv>
 
 #include "agreement/quorum.h"
+#include "base/digest.h"
 #include "base/try.h"
+#include "hub/life/crew.h"
 
 namespace headwater {
 namespace {
@@ -63,6 +65,8 @@ std::map<std::string, std::string> SharedSettings(const ClusterConfig& config) {
 
 Frame FrameOf(const Stance& stance, std::uint64_t start, const proto::MachineFiles& files) {
   Frame frame;
+  static const std::uint64_t process = RandomNonce();
+  frame.mutable_stance()->set_process(process);
   *frame.mutable_stance()->mutable_files() = files;
   frame.mutable_stance()->set_start(start);
   frame.mutable_stance()->set_willing(stance.willing);
@@ -198,6 +202,7 @@ void Peers::Follow(MachineId machine, Followed& followed) {
     }
     Hear(machine, frame->stance());
     followed.files = frame->stance().files();
+    followed.process = frame->stance().process();
     if (!std::exchange(followed.complaint, "").empty())
       spdlog::info("machine {} is heard", machine);
   }
@@ -271,6 +276,7 @@ void Peers::Greet(const std::shared_ptr<PeerLink>& link, const Frame::Hello& hel
   // Either side may not have heard the news yet, and the head dials again.
   if (!placement_.TakesOrders(hello.from(), hello.link().stripe())) return link->End(Dropped());
   DropOffer();
+  link->Bear(Crew::kLinkSilence);
   offer_ = {hello.from(), link, UnderHead(config_, hello)};
 }
 
@@ -317,7 +323,14 @@ std::shared_ptr<PeerLink> Peers::LinkTo(MachineId worker, StripeId stripe) {
   const auto settings = SharedSettings(config_);
   hello.mutable_link()->mutable_settings()->insert(settings.begin(), settings.end());
   const std::scoped_lock lock(mutex_);
-  return Dial(worker, std::move(hello));
+  std::shared_ptr<PeerLink> link = Dial(worker, std::move(hello));
+  link->Bear(Crew::kLinkSilence);
+  return link;
+}
+
+std::uint64_t Peers::ProcessOf(MachineId machine) const {
+  const std::scoped_lock lock(mutex_);
+  return followed_.contains(machine) ? followed_.at(machine).process : 0;
 }
 
 std::vector<MachineId> Peers::lenders() const {
@@ -438,6 +451,11 @@ std::optional<MachineId> Peers::HolderOf(StripeId stripe) const {
 Holders Peers::holders() const {
   const std::scoped_lock lock(mutex_);
   return placement_.holders();
+}
+
+Claimed Peers::claimed() const {
+  const std::scoped_lock lock(mutex_);
+  return placement_.claimed();
 }
 
 std::vector<MachineStatus> Peers::machines() const {

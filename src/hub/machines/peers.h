@@ -54,6 +54,9 @@ class Peers {
 
   [[nodiscard]] std::optional<MachineId> HolderOf(StripeId stripe) const;
   [[nodiscard]] Holders holders() const;
+  [[nodiscard]] Claimed claimed() const;
+  // Names the process that was last heard on another machine.
+  [[nodiscard]] std::uint64_t ProcessOf(MachineId machine) const;
   [[nodiscard]] std::vector<MachineStatus> machines() const;
   // A sentence, if this machine's cluster file conflicts with that of another. Otherwise empty.
   [[nodiscard]] std::string conflict() const;
@@ -85,6 +88,7 @@ class Peers {
     Instant dial_at;
     std::string complaint;  // The last one that was logged.
     proto::MachineFiles files;
+    std::uint64_t process = 0;
   };
   struct Conflict {
     std::string cause;

@@ -235,6 +235,15 @@ Holders Placement::holders() const {
   return holders;
 }
 
+Claimed Placement::claimed() const {
+  Claimed claimed;
+  for (MachineId machine = 0; machine < rules_.machines; ++machine) {
+    if (const auto claim = StanceOf(machine).value_or(Stance()).claim)
+      claimed.emplace(machine, claim->stripe);
+  }
+  return claimed;
+}
+
 void Placement::Become(std::optional<Claim> claim) {
   claim_ = claim;
   superseded_at_.reset();

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/awake_clock.h"
@@ -28,6 +29,8 @@ struct Stance {
 
 // For each stripe, the best claimant that a machine hears.
 using Holders = std::vector<std::optional<MachineId>>;
+// Every claimant that it hears.
+using Claimed = std::set<std::pair<MachineId, StripeId>>;
 
 // A time during which a machine holds one stripe, or none, without a break.
 struct Stint {
@@ -123,6 +126,7 @@ class Placement {
   // The best claimant that is heard now, this machine included.
   [[nodiscard]] std::optional<MachineId> HolderOf(StripeId stripe) const;
   [[nodiscard]] Holders holders() const;
+  [[nodiscard]] Claimed claimed() const;
 
  private:
   struct Other {

@@ -5,8 +5,6 @@
 namespace headwater {
 namespace {
 
-constexpr Duration kLookAtLinks = std::chrono::milliseconds(20);
-
 // What a worker keeps beside the stamp.
 struct Source {
   std::uint64_t machine = 0;
@@ -43,47 +41,74 @@ Status Witness(const Path& runtime_dir, MachineId head, std::uint64_t stamp,
   return WriteCounter(FileSystem::Real(), runtime_dir / kWitnessFile, stamp, ViewOf(source));
 }
 
-// Each write reached all of the other machines but as many as there are spares. So among one more
-// than that, one has the last write's stamp.
+Witnesses::Witnesses(std::uint32_t stripes) {
+  for (StripeId stripe = 1; stripe < stripes; ++stripe) workers_[stripe];
+}
+
+void Witnesses::Seat(StripeId stripe, const proto::PeerFrame::Ready& said, Send send) {
+  const std::scoped_lock lock(mutex_);
+  Worker& worker = workers_.at(stripe);
+  if (worker.send) return;
+  worker = {std::move(send), said};
+  TellOne(worker);
+}
+
+void Witnesses::Unseat(StripeId stripe) {
+  const std::scoped_lock lock(mutex_);
+  workers_.at(stripe) = {};
+}
+
+// Each promise and vote reached all of the other machines but as many as there are spares. So among
+// one more than that, one has its stamp or a later one.
 bool Witnesses::VouchFor(const DiskJournal& journal, std::size_t spares) const {
-  const auto vouching = std::ranges::count_if(links_.workers(), [&](const auto& entry) {
-    return journal.HasStamp(entry.second.witnessed);
-  });
+  const std::scoped_lock lock(mutex_);
+  const auto vouching = std::ranges::count_if(
+      workers_, [&](const auto& entry) { return journal.HasStamp(entry.second.said.witnessed()); });
   return std::cmp_greater(vouching, spares);
 }
 
 bool Witnesses::KnowOfMore(const DiskJournal& journal) const {
-  return std::ranges::any_of(links_.workers(), [&](const auto& entry) {
-    return entry.second.witnessed_entries > journal.entries();
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(workers_, [&](const auto& entry) {
+    return entry.second.said.witnessed_entries() > journal.entries();
   });
 }
 
-void Witnesses::Tell(std::uint64_t stamp, std::uint64_t entries) {
-  {
-    const std::scoped_lock lock(mutex_);
-    unanswered_ += links_.workers().size();
-  }
-  proto::PeerFrame frame;
-  frame.set_stamp(stamp);
-  frame.set_entries(entries);
-  for (const auto& [stripe, worker] : links_.workers()) worker.link->Send(frame);
-  const auto ended = [](const auto& entry) { return entry.second.link->ended().has_value(); };
-  do {
-    std::unique_lock lock(mutex_);
-    if (answered_.wait_for(lock, kLookAtLinks, [this] { return unanswered_ == 0; })) return;
-    if (stopped_) break;
-  } while (std::ranges::none_of(links_.workers(), ended));
-  throw WriteAbandoned();
+void Witnesses::TellOne(Worker& worker) const {
+  if (!worker.send || !newest_) return;
+  ++worker.unanswered;
+  worker.send(*newest_);
 }
 
-void Witnesses::OnAnswer() {
+void Witnesses::Tell(std::uint64_t stamp, std::uint64_t entries) {
   const std::scoped_lock lock(mutex_);
-  if (unanswered_ > 0 && --unanswered_ == 0) answered_.notify_all();
+  proto::PeerFrame& frame = newest_.emplace();
+  frame.set_stamp(stamp);
+  frame.set_entries(entries);
+  for (auto& [stripe, worker] : workers_) TellOne(worker);
+}
+
+void Witnesses::Await() {
+  const auto all_have_it = [this] {
+    return std::ranges::all_of(workers_, [](const auto& entry) {
+      return entry.second.send && entry.second.unanswered == 0;
+    });
+  };
+  std::unique_lock lock(mutex_);
+  answered_.wait(lock, [&] { return stopped_ || all_have_it(); });
+  if (!all_have_it()) throw WriteAbandoned();
+}
+
+void Witnesses::OnAnswer(StripeId stripe) {
+  const std::scoped_lock lock(mutex_);
+  std::size_t& unanswered = workers_.at(stripe).unanswered;
+  if (unanswered > 0 && --unanswered == 0) answered_.notify_all();
 }
 
 void Witnesses::Stop() {
   const std::scoped_lock lock(mutex_);
   stopped_ = true;
+  answered_.notify_all();
 }
 
 }  // namespace headwater

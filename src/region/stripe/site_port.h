@@ -17,7 +17,7 @@ class SitePort {
   explicit SitePort(Duration silence) : silence_(silence) {}
 
   Status Open(const TlsContext& tls, const std::string& address);
-  // The owner is called only between these two.
+  // The owner is called only between these two. A second Start names that of later connections.
   void Start(SiteConnection::Owner& owner);
   void Stop();
 
@@ -32,7 +32,7 @@ class SitePort {
   void Accept(std::shared_ptr<Channel> channel);
 
   Duration silence_;
-  SiteConnection::Owner* owner_ = nullptr;
+  std::atomic<SiteConnection::Owner*> owner_ = nullptr;
   BufferPool pool_;
   std::atomic<std::uint64_t> last_connection_ = 0;
   std::shared_ptr<void> slots_ = std::make_shared<bool>();  // Each connection holds a copy.

@@ -84,18 +84,39 @@ void HubProcess::Hear(MachineId from) {
 }
 
 void HubProcess::TickLinks() {
-  if (offer_) offer_->Tend(region_.lan, world_.now(), kTick, region_.takeover);
+  if (offer_) offer_->Tend(region_.lan, world_.now(), kTick, Crew::kLinkSilence);
   for (const auto& [stripe, link] : links_) {
-    link->Tend(region_.lan, world_.now(), kTick, region_.takeover);
-    for (std::optional<Frame> frame; serves() && (frame = link->Next());) {
-      if (head_) {
-        Do(LifeCycle::Finish());
-      } else {
-        worker_.value().ordered = true;
-        Raise(std::get<HeadLife::Title>(*frame).incarnation);
-      }
-    }
+    link->Tend(region_.lan, world_.now(), kTick, Crew::kLinkSilence);
+    if (crew_ && link->peer_vanished() && region_.Runs(link->peer()) &&
+        region_.lan.Carries(link->peer(), self_))
+      link->End();
+    while (const std::optional<Frame> frame = link->Next()) OnFrame(stripe, *frame);
   }
+}
+
+void HubProcess::OnFrame(StripeId from, const Frame& frame) {
+  if (std::holds_alternative<Ready>(frame)) {
+    crew_.value().OnReady(from, "");
+  } else if (std::holds_alternative<Leaving>(frame)) {
+    if (head_ && crew_.value().whole()) Do(LifeCycle::Finish());
+  } else if (const auto* title = std::get_if<HeadLife::Title>(&frame)) {
+    Raise(title->incarnation);
+  } else {
+    World::Require(!renewed_at_, "a worker got orders between two shifts");
+    worker_.value().whole = std::holds_alternative<WholeShift>(frame);
+    if (!worker_.value().whole) Renew();
+  }
+}
+
+void HubProcess::Renew() {
+  Random& random = world_.random();
+  renewed_at_ = world_.now() + random.Seconds(0, random.OneOf({0.2, 0.2, 1.5}));
+}
+
+bool HubProcess::TakeRenewal() {
+  if (!renewed_at_ || world_.now() < *renewed_at_ || Hangs(LifeCycle::Close())) return false;
+  renewed_at_.reset();
+  return true;
 }
 
 // Stands for Head and the other regions. They grant the region to a hub that works, which
@@ -112,7 +133,7 @@ void HubProcess::TickControl(Head& head) {
   if (head.leaving && granted && works && head.waited >= kLedgerTakes) {
     region_.grants[progress.incarnation - 1].handed_in = progress.at_rest = true;
   } else if (!head.leaving && !granted && head.waited >= kLedgerTakes && works) {
-    region_.grants.push_back({.hub = Hub()});
+    region_.grants.push_back({.hub = head.hub});
     progress.incarnation = region_.grants.size();
     progress.whole = progress.votes = true;
     head.waited = {};
@@ -135,10 +156,9 @@ void HubProcess::TickLife() {
                  "a machine went on with a stripe that it had lost");
   if (serves()) {
     placement_.OnWan(!region_.Online(self_));
-    if (const std::optional<Ending> ending = head_ ? WatchHead(*head_) : std::nullopt) {
+    if (const std::optional<Ending> ending =
+            head_ ? WatchHead(*head_) : WatchWorker(worker_.value())) {
       Queue(life_.OnEnded(*ending));
-    } else if (worker_ && links_.at(0)->ended()) {
-      Queue(life_.OnEnded({"the link to the head ended"}));
     }
   } else if (open_) {
     Queue(life_.OnGathered(Gather()));
@@ -156,19 +176,17 @@ std::string HubProcess::Gather() {
     const auto& [stripe, link] = *each;
     if (link->ended()) {
       crew_->OnLost(stripe, {ErrorCode::kUnavailable, "it ended"}, world_.now());
-    } else if (!crew_->ready(stripe) && link->Next()) {
-      crew_->OnReady(stripe, "");
     }
     each = link->ended() ? links_.erase(each) : std::next(each);
   }
   const Holders holders = placement_.holders();
-  for (const auto& [stripe, to] : crew_->OnTick(holders, world_.now())) {
+  for (const auto& [stripe, to] : crew_->OnTick(holders, placement_.claimed(), world_.now())) {
     links_.erase(stripe);
     if (to) links_[stripe] = Dial(*to, stripe);
   }
   const std::string missing = MissingStripes(holders, "");
   std::string lacking = missing.empty() ? crew_->Lacking() : missing;
-  World::Require(!lacking.empty() || std::ranges::equal(Hub(), holders),
+  World::Require(!lacking.empty() || crew_->whole() || std::ranges::equal(Hub(), holders),
                  "a head began with a machine that it knew not to hold its stripe");
   return lacking;
 }
@@ -183,13 +201,19 @@ std::unique_ptr<HubLink> HubProcess::Dial(MachineId to, StripeId stripe) {
 }
 
 std::optional<Ending> HubProcess::WatchHead(Head& head) {
-  for (const auto& [stripe, link] : links_) {
-    if (link->ended()) head.life.OnLost(stripe, "it ended");
+  if (TakeRenewal()) {
+    head.progress = {.votes = head.progress.votes};
+    head.hub.clear();
+    head.waited = {};
+    head.life.OnShiftEnded();
+    if (region_.sites_at == self_) region_.sites_at.reset();
   }
+  std::ignore = Gather();
   const bool online = region_.Online(self_);
   const std::uint64_t rival = online ? BestRivalRank() : 0;
   const HeadLife::Effects effects = head.life.OnTick(
       {.stalled = !region_.DiskWorks(self_) && world_.now() >= host_.disk_bad_since + kStallsAfter,
+       .has_crew = crew_.value().whole(),
        .could_vote = online,
        .isolated = !online,
        .has_sites = region_.sites_at == self_,
@@ -202,7 +226,33 @@ std::optional<Ending> HubProcess::WatchHead(Head& head) {
     Raise(effects.title->incarnation);
     for (const auto& [stripe, link] : links_) link->Send(*effects.title);
   }
-  return effects.ending;
+  if (effects.ending || renewed_at_) return effects.ending;
+  if (const std::optional<Crew::Turn> turn = crew_.value().TakeTurn()) Take(*turn, head);
+  return std::nullopt;
+}
+
+void HubProcess::Take(const Crew::Turn& turn, Head& head) {
+  using enum Crew::Turn::Kind;
+  constexpr std::array kNames = {"ends a shift", "begins a short shift", "begins a whole shift"};
+  world_.Trace(self_, kNames.at(static_cast<std::size_t>(turn.kind)));
+  if (turn.kind == kEnd) {
+    for (const StripeId stripe : turn.workers) links_.at(stripe)->Send(Recall());
+    return Renew();
+  }
+  World::Require((turn.kind == kBeginWhole) == (turn.workers.size() + 1 == region_.stripes),
+                 "a shift has other workers than its kind says");
+  head.life.OnShiftBegun();
+  head.aside = false;  // As a new regional tier is.
+  if (turn.kind == kBeginShort) return;
+  head.hub = Hub();
+  for (const auto& [stripe, link] : links_) link->Send(WholeShift());
+}
+
+std::optional<Ending> HubProcess::WatchWorker(const Worker& worker) {
+  if (worker.leaving && !worker.whole) return Ending{"it was asked to, and lacks a stripe"};
+  if (links_.at(0)->ended()) return Ending{"the link to the head ended", Ending::Next::kAwaitHead};
+  if (TakeRenewal()) links_.at(0)->Send(Ready());
+  return std::nullopt;
 }
 
 std::vector<MachineId> HubProcess::Hub() const {
@@ -216,7 +266,7 @@ bool HubProcess::HubWorks() const {
     return region_.Runs(id) && region_.Online(id) && region_.DiskWorks(id) &&
            region_.lan.Carries(self_, id) && region_.lan.Carries(id, self_);
   };
-  return !stands_aside() && std::ranges::all_of(Hub(), works) &&
+  return !stands_aside() && crew_.value().whole() && std::ranges::all_of(Hub(), works) &&
          std::ranges::none_of(links_, [](const auto& each) { return each.second->ended(); });
 }
 
@@ -273,7 +323,7 @@ bool HubProcess::Work() {
 bool HubProcess::Hangs(const LifeCycle::Effect& effect) const {
   return host_.disk_hangs && !region_.DiskWorks(self_) &&
          (IsOneOf<LifeCycle::Open, LifeCycle::Start, LifeCycle::Record>(effect) ||
-          (IsOneOf<LifeCycle::Close>(effect) && serves()));
+          (IsOneOf<LifeCycle::Close, LifeCycle::Regather>(effect) && serves()));
 }
 
 void HubProcess::Fail(const Error& error) {
@@ -289,7 +339,8 @@ void HubProcess::Do(const LifeCycle::Open& open) {
   World::Require(open.stripe == 0 || !host_.drained, "a worker kept the drain of its time as head");
   if (!region_.DiskWorks(self_)) return Fail({ErrorCode::kIo, "the disk fails"});
   open_ = open;
-  if (open.stripe == 0) crew_.emplace(self_, region_.stripes, "");
+  const auto takeover = region_.has_spares() ? std::optional(region_.takeover) : std::nullopt;
+  if (open.stripe == 0) crew_.emplace(Crew::Rules{self_, region_.stripes, takeover}, "");
 }
 
 void HubProcess::Do(LifeCycle::Start /*start*/) {
@@ -297,7 +348,7 @@ void HubProcess::Do(LifeCycle::Start /*start*/) {
   if (!region_.DiskWorks(self_)) return Fail({ErrorCode::kIo, "the disk fails"});
   if (crew_) {
     const HeadLife::Rules rules{self_, region_.has_spares(), region_.takeover};
-    head_.emplace(Head{HeadLife(rules, world_.now())});
+    Take(crew_->TakeTurn().value(), head_.emplace(Head{HeadLife(rules, world_.now())}));
   } else {
     worker_ = Worker();
     links_.at(0)->Send(Ready());
@@ -311,21 +362,30 @@ void HubProcess::Do(LifeCycle::Finish /*finish*/) {
   if (head_) {
     if (!std::exchange(head_->leaving, true)) head_->waited = {};
     head_->life.OnLeave();
-  } else if (worker_ && worker_->ordered) {
+  } else if (worker_ && worker_->whole) {
+    worker_->leaving = true;
     links_.at(0)->Send(Leaving());
   } else if (worker_) {
     links_.at(0)->End();
   }
 }
 
-void HubProcess::Do(LifeCycle::Close /*close*/) {
+void HubProcess::Do(LifeCycle::Regather /*regather*/) {
   placement_.OnWan(false);
   placement_.OnWork(false);
+  links_.clear();
+  worker_.reset();
+  renewed_at_.reset();
+}
+
+void HubProcess::Do(LifeCycle::Close /*close*/) {
+  const bool has_cause = asked_to_stop_ || life_.over() || (head_ && head_->leaving);
+  World::Require(!serves() || has_cause || open_.value().stint != placement_.stint(),
+                 "a survivor gave up its store and its model");
+  Do(LifeCycle::Regather());
   open_.reset();
   crew_.reset();
-  links_.clear();
   head_.reset();
-  worker_.reset();
 }
 
 void HubProcess::Do(const LifeCycle::Record& record) {

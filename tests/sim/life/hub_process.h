@@ -34,10 +34,12 @@ class HubProcess {
     std::uint64_t rank = 0;
     bool aside = false;
     bool leaving = false;
-    Duration waited{};  // For the ledger, to grant or to judge.
+    Duration waited{};           // For the ledger, to grant or to judge.
+    std::vector<MachineId> hub;  // By stripe. Empty unless its shift has them all.
   };
   struct Worker {
-    bool ordered = false;
+    bool whole = false;  // Its shift.
+    bool leaving = false;
   };
   // A head's link to this machine, whose first frame is on its way.
   struct Call {
@@ -52,6 +54,12 @@ class HubProcess {
   void TickLife();
 
   void Hear(MachineId from);
+  void OnFrame(StripeId from, const Frame& frame);
+  void Take(const Crew::Turn& turn, Head& head);
+  void Renew();
+  // Whether a renewal has just ended.
+  [[nodiscard]] bool TakeRenewal();
+  [[nodiscard]] std::optional<Ending> WatchWorker(const Worker& worker);
   [[nodiscard]] std::string Gather();
   std::unique_ptr<HubLink> Dial(MachineId to, StripeId stripe);
   [[nodiscard]] std::optional<Ending> WatchHead(Head& head);
@@ -72,6 +80,7 @@ class HubProcess {
   void Do(const LifeCycle::Open& open);
   void Do(LifeCycle::Start start);
   void Do(LifeCycle::Finish finish);
+  void Do(LifeCycle::Regather regather);
   void Do(LifeCycle::Close close);
   void Do(const LifeCycle::Record& record);
   void Do(LifeCycle::ForgetDrain forget);
@@ -101,6 +110,7 @@ class HubProcess {
   std::map<StripeId, std::unique_ptr<HubLink>> links_;  // A worker's is at stripe 0.
   std::optional<Head> head_;
   std::optional<Worker> worker_;
+  std::optional<Instant> renewed_at_;  // While it renews its stripe.
   bool listens_ = false;
 
   bool asked_to_stop_ = false;

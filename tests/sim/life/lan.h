@@ -14,7 +14,9 @@ namespace headwater::sim::life {
 
 struct Ready {};
 struct Leaving {};
-using Frame = std::variant<Ready, Leaving, HeadLife::Title>;
+struct Recall {};
+struct WholeShift {};  // Stands for the regional tier's orders.
+using Frame = std::variant<Ready, Leaving, Recall, WholeShift, HeadLife::Title>;
 
 // One end of a link. It ends when the other end closes, or has been silent for too long.
 struct Socket {
@@ -81,6 +83,7 @@ class HubLink {
   }
 
   [[nodiscard]] bool ended() const { return own_->closed; }
+  [[nodiscard]] bool peer_vanished() const { return other_->vanished; }
   [[nodiscard]] MachineId peer() const { return other_->owner; }
 
  private:
