@@ -95,6 +95,8 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [arithmetic-of-format-3](arithmetic-of-format-3.md) | Changing how versions are computed, while old ones still replay |
 | [storage](storage.md) | What a hub can know of its disk after a crash |
 | [disk-damage](disk-damage.md) | Scrubbing, and mending single records |
+| [aging](aging.md) | Snapshots and chapters, so that a start costs the same at any age |
+| [waits](waits.md) | What users wait for beside training, and an export that holds no model |
 | [one-history](one-history.md) | Refusing disks, checkpoints and sites of another history |
 | [finite-versions](finite-versions.md) | Why no version is infinite |
 | [history](history.md) | Keeping old versions, and going back to one |

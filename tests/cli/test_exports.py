@@ -6,6 +6,7 @@ import os
 import resource
 import shutil
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -332,3 +333,14 @@ def test_an_edited_configuration_stays_for_its_run_and_stops_another(tmp_path):
         config.unlink()
         output("export", hubs.folder, out)
     assert config.read_text() == "2"
+
+
+def test_an_export_needs_far_less_memory_than_the_model(tmp_path):
+    values = 40_000_000
+    with run_of(tmp_path / "run", 1, a=values) as hubs:
+        # A child of the tests' own process would start with that one's peak.
+        measure = "import resource as r, subprocess as s, sys; s.run(sys.argv[1:], check=True); "
+        measure += "print(r.getrusage(r.RUSAGE_CHILDREN).ru_maxrss)"
+        command = [BIN / "headwater", "export", hubs.folder, tmp_path / "out"]
+        peak_kib = subprocess.check_output([sys.executable, "-c", measure, *command]).split()[-1]
+    assert 1024 * int(peak_kib) < 2 * values

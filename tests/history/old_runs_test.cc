@@ -28,5 +28,16 @@ TEST(OldRuns, AnEmptyHeadWorksBeforeItHasTheOldEntriesAndVotesAfter) {
   }
 }
 
+TEST(OldRuns, AHubStartsThoughItsDiskHasLostTheEntriesBeforeItsSnapshot) {
+  ScriptedRun run({});
+  ASSERT_TRUE(run.Advance(30));
+  run.Kill(2);
+  Disk& disk = run.world().machine(2).disk;
+  for (std::uint64_t index = 1; index <= disk.journal.snapshot.index; ++index)
+    disk.flipped_entries.insert(index);
+  run.Start(2);
+  EXPECT_TRUE(run.Until([&] { return run.head(2).serving() && disk.flipped_entries.empty(); }));
+}
+
 }  // namespace
 }  // namespace headwater::sim

@@ -26,6 +26,14 @@ def test_fp16_never_turns_a_large_value_into_infinity(tmp_path):
         )
 
 
+def test_a_buffer_too_large_for_fp16_is_exported_as_fp32(tmp_path):
+    large = np.array([1, 70_000], np.float32)
+    save_file({"w": np.ones(2, np.float32), "b": large}, tmp_path / "in")
+    with LocalRun(tmp_path / "run", start_from=tmp_path / "in", regions=["north"]) as run:
+        run.join(ArraySite, {name: np.ones(2, np.float16) for name in "wb"}, buffers=["b"]).close()
+        np.testing.assert_equal(load_file(run.export())["b"], large)
+
+
 @pytest.mark.parametrize("second", [{"a": "f2", "b": "f4"}, {"a": "f2", "b": "f2"}])
 def test_a_tensor_that_any_site_trains_in_fp32_is_exported_so(plain_run, second):
     for types in ({"a": "f4", "b": "f2"}, second):

@@ -179,5 +179,21 @@ TEST_F(DamageTest, PayloadsOutliveBothJournalFilesUnlessTheyAreAnotherRuns) {
   EXPECT_EQ(disk_.bytes(Path(payload_).replace_extension(".aside")), alone.at(payload_));
 }
 
+TEST_F(StoreTest, AStartLeavesOlderCheckpointsToTheScrubAndToTheirReaders) {
+  Populate();
+  const std::string shard(100'000, 'w');
+  for (const std::uint64_t version : {10, 20}) {
+    const PayloadId id{{9, version}, PayloadKind::kCheckpoint, version, 1};
+    ASSERT_TRUE(store_->payloads().Put(id, 0, AsBytes(shard)).ok() &&
+                store_->payloads().Seal(id.name).ok());
+    Flip(kData / kPayloadFolder / (id.name.Hex() + ".sealed"), shard);
+  }
+  Restart();
+  for (const StoredPayload& stored : store_->payloads().List())
+    EXPECT_EQ(stored.damaged, stored.id.version == 20);
+  EXPECT_EQ(store_->payloads().Get({9, 10}, 0).error().code, ErrorCode::kCorrupt);
+  EXPECT_EQ(store_->payloads().Scrub({9, 10}, 0).error().code, ErrorCode::kCorrupt);
+}
+
 }  // namespace
 }  // namespace headwater
