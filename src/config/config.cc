@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/try.h"
+#include "config/least_budget.h"
 #include "config/toml_section.h"
 
 namespace headwater {
@@ -21,7 +22,6 @@ constexpr std::size_t kMaxKeyDots = 10'000;
 constexpr std::size_t kMaxReplicas = 8;
 constexpr std::size_t kMaxNameBytes = 63;
 constexpr std::size_t kMaxAddressBytes = 260;
-constexpr int kLeastKbitSForEachPeer = 30;
 
 bool IsAddress(const std::string& text) {
   static const std::regex kAddress(R"(([A-Za-z0-9._-]+|\[[0-9A-Fa-f:.]+\]):([1-9][0-9]{0,4}))");
@@ -207,17 +207,17 @@ RegionConfig ReadRegion(const toml::table& table, std::uint32_t stripes, Mistake
   return region;
 }
 
-// Heartbeats, reports and their replies have fixed rates, and never wait for the budget.
 void CheckBudgets(const toml::array& tables, const ClusterConfig& config, Mistake& mistake) {
   const auto others = std::ranges::count(config.regions, false, &RegionConfig::removed) - 1;
-  const double least = static_cast<double>(others * config.stripes * kLeastKbitSForEachPeer) / 1000;
+  const double least = LeastBudgetMbitS(static_cast<std::uint32_t>(others), config.stripes);
   for (RegionId id = 0; id < config.regions.size(); ++id) {
     const RegionConfig& region = config.regions[id];
     if (region.removed || region.budget_mbit_s >= least) continue;
-    mistake.Note(tables[id].source(),
-                 fmt::format("the budget_mbit_s of '{}' must be at least {}: hubs' own messages "
-                             "need {} kbit/s for each stripe and each other region",
-                             region.name, least, kLeastKbitSForEachPeer));
+    mistake.Note(
+        tables[id].source(),
+        fmt::format("the budget_mbit_s of '{}' must be at least {}: hubs' own messages "
+                    "need {} kbit/s for each other region, and {} more for each further stripe",
+                    region.name, least, kLeastKbitSOfHead, kLeastKbitSOfWorker));
   }
 }
 

@@ -57,6 +57,8 @@ bool Budget::AllowsUrgent() const {
          seen_bytes_ + reserved_bytes_ / 2 < kUrgentSpanShare * span_bytes_;
 }
 
+bool Budget::full() const { return seen_bytes_ >= kUrgentSpanShare * span_bytes_; }
+
 void Budget::Reserve(double bytes) {
   reserved_bytes_ = std::min(bytes, kMostReserved * span_bytes_);
 }

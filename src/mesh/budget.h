@@ -27,6 +27,8 @@ class Budget {
   [[nodiscard]] bool Allows(double unseen_bytes) const;
   // The same for small messages, which may run a little ahead.
   [[nodiscard]] bool AllowsUrgent() const;
+  // Whether even a reply must wait.
+  [[nodiscard]] bool full() const;
 
   // How long a sender may sleep, and lose no tokens.
   [[nodiscard]] Duration nap() const { return nap_; }

@@ -6,7 +6,6 @@ namespace {
 constexpr std::uint64_t kPrefixBytes = 8;
 constexpr std::uint64_t kRecordBytes = 16 << 10;
 constexpr std::uint64_t kRecordOverheadBytes = 22;
-constexpr std::uint64_t kOverdraftBytes = 8 << 10;
 constexpr double kRateMemoryS = 0.3;
 
 }  // namespace
@@ -46,10 +45,6 @@ bool OutboundSession::TellsCuts(const Reach& reach, Instant now, Duration gap) {
   told_cuts_ = reach;
   tell_cuts_at_ = now + gap;
   return true;
-}
-
-bool OutboundSession::MayOverdraw() const {
-  return spent_bytes_ < granted_bytes_ + kOverdraftBytes;
 }
 
 }  // namespace headwater

@@ -34,7 +34,9 @@ class OutboundSession {
     return spent_bytes_ + bytes <= granted_bytes_;
   }
   // Small messages may run ahead of their credit, so that they don't wait for a grant.
-  [[nodiscard]] bool MayOverdraw() const;
+  [[nodiscard]] bool MayOverdraw(std::uint64_t bytes) const {
+    return spent_bytes_ < granted_bytes_ + bytes;
+  }
   // Whether what it has asked for so far would let so many more bytes go.
   [[nodiscard]] bool HasAskedFor(std::uint64_t bytes) const {
     return spent_bytes_ + bytes <= told_limit_bytes_;

@@ -18,6 +18,9 @@ constexpr std::uint64_t kMaxSentMs = std::uint64_t{1} << 40;
 constexpr Duration kLongestLag = 500ms;
 constexpr int kLagMemory = 8;  // In timers.
 constexpr Duration kMaxLead = 1s;
+// Of a receiver's budget, for the small messages of all its peers together.
+constexpr double kOverdraftShare = 0.015;
+constexpr double kMostOverdraftBytes = 8 << 10;
 
 constexpr std::size_t kMinBulkConnections = 2;
 constexpr std::size_t kMaxBulkConnections = 64;
@@ -255,8 +258,12 @@ void Traffic::SendChunks() {
 std::uint64_t Traffic::Room(RegionId peer, bool small_message) const {
   const OutboundSession& out = peers_[peer].out.value();
   if (small_message) {
-    const bool room =
-        egress_.AllowsUrgent() && out.MayOverdraw() && carrier_.HasRoom(peer, Path::kControl);
+    const double span_bytes = routes_.width(peer) * ToSeconds(kBudgetSpan);
+    const auto overdraft = static_cast<std::uint64_t>(
+        std::min(kMostOverdraftBytes,
+                 kOverdraftShare * span_bytes / static_cast<double>(peers_.size() - 1)));
+    const bool room = egress_.AllowsUrgent() && out.MayOverdraw(overdraft) &&
+                      carrier_.HasRoom(peer, Path::kControl);
     return room ? kSmallMessageBytes : 0;
   }
   const std::uint64_t bytes = chunk_bytes(peer);
@@ -299,7 +306,7 @@ void Traffic::CheckOn(RegionId peer) {
 }
 
 void Traffic::SendPing(RegionId peer, Path path) {
-  if (!carrier_.HasRoom(peer, path)) return;
+  if (egress_.full() || !carrier_.HasRoom(peer, path)) return;
   wire::Frame frame;
   frame.set_ping_us((now_ - start_) / 1us);
   Emit(peer, path, std::move(frame));
@@ -456,7 +463,7 @@ void Traffic::SendFeedback() {
 }
 
 void Traffic::Reply(RegionId peer, wire::Frame frame) {
-  if (!carrier_.HasRoom(peer, Path::kReply)) return;
+  if (egress_.full() || !carrier_.HasRoom(peer, Path::kReply)) return;
   Annotate(peer, frame);
   egress_.Spend(static_cast<double>(StreamBytes(frame, 0)));
   carrier_.Carry(peer, Path::kReply, std::move(frame), nullptr, {});

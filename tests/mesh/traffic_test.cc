@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <map>
+#include <random>
 
 namespace headwater {
 namespace {
@@ -213,6 +214,26 @@ TEST_F(LargeTrafficTest, FramingAndControlStaySmall) {
   RecordProperty("other_share", std::to_string(other_share));
   EXPECT_GT(payload_share, 0.85);
   EXPECT_LT(other_share, 0.03);
+}
+
+TEST_F(LargeTrafficTest, MessagesFromAllPeersAtOnceFitAThinAndFullLink) {
+  constexpr double kShare = 0.12;
+  hubs_[0].traffic.SetShare(kShare);
+  for (RegionId from = 1; from < regions_; ++from) Flood(from, 0);
+  Run(6s);
+  hubs_[0].in = {};
+  Run(6s);
+  std::mt19937 random(1);
+  for (RegionId from = 1; from < regions_; ++from) {
+    for (int message = 0; message < 60; ++message) {
+      Bytes noise(300);
+      for (std::byte& each : noise) each = static_cast<std::byte>(random());
+      hubs_[from].traffic.Add(
+          {from, 0, wire::SMALL_MESSAGE, 0, {}, "", MakeBlob(std::move(noise))});
+    }
+  }
+  EXPECT_GT(Run(6s), 0.6 * kShare);
+  EXPECT_LT(hubs_[0].in.share(), kShare);
 }
 
 TEST_F(TrafficTest, OneSenderFillsALinkAndMoreDoNotOverfillIt) {

@@ -41,7 +41,8 @@ class Dealing : public testing::Test {
   [[nodiscard]] double link() const { return dealer_.bytes_per_s(now_); }
 
   std::vector<Stripe> stripes_{kStripes};
-  std::vector<double> usual_ = std::vector(kStripes, 1.0 / kStripes);
+  std::vector<UsualShare> usual_ =
+      std::vector(kStripes, UsualShare{1.0 / kStripes, 1.0 / kStripes});
 
  private:
   double Step(std::uint32_t index) {
@@ -125,6 +126,17 @@ TEST_F(Dealing, SharesFollowEachPlanWithinTheBudgetAndTheLinkLooksNoThinner) {
   Run(5s);
   EXPECT_NEAR(Share(2), 7 * Share(1), 1e-6);
   EXPECT_NEAR(Share(2), 0.5, 0.01);
+}
+
+TEST_F(Dealing, OnAThinBudgetEachStripeKeepsWhatItsMessagesNeed) {
+  ClusterConfig config{.regions = std::vector<RegionConfig>(11, {.budget_mbit_s = 2})};
+  config.stripes = kStripes;
+  usual_ = UsualShares(config, 0, std::vector<RegionId>{1, 1, 0, 1, 1, 1, 1, 1});
+  stripes_[3].backlog = Report::FETCHING;
+  Run(3s);
+  EXPECT_NEAR(Share(0), 0.15, 1e-6);
+  EXPECT_GE(Share(1), 0.08);
+  EXPECT_GT(Share(3), 0.29);
 }
 
 TEST_F(Dealing, TheBudgetHoldsHoweverNeedsChangeAndStripesPause) {

@@ -9,7 +9,9 @@ from headwater_lab.scenarios.scenario_file import parse_scenario
 # Large clusters are rare, since each takes several cores.
 REGIONS = {0: 6, 12: 2, 20: 1, 32: 1}
 USUAL_MBIT_S = 10.0
-LEAST_KBIT_S_A_PEER = 30  # For each stripe. The cluster file takes no thinner budget.
+# For each other region. The cluster file takes no thinner budget.
+LEAST_KBIT_S_OF_HEAD = 30
+LEAST_KBIT_S_OF_WORKER = 16
 USUAL_STEP_MS = 160
 LOOPS_UNTIL_S = 45
 
@@ -21,7 +23,9 @@ def make_uneven(source: Table) -> Table:
     for index in range(len(regions), count):
         regions.append({"name": f"r{index}", "sites": 1, "replica": False})
         source["model"]["values"] += VALUES_PER_SITE * source["hub"].get("stripes", 1)
-    least_mbit_s = LEAST_KBIT_S_A_PEER * (len(regions) - 1) * source["hub"].get("stripes", 1) / 1000
+    workers = source["hub"].get("stripes", 1) - 1
+    least_kbit_s = LEAST_KBIT_S_OF_HEAD + workers * LEAST_KBIT_S_OF_WORKER
+    least_mbit_s = (len(regions) - 1) * least_kbit_s / 1000
     for region in regions:
         mbit_s = max(least_mbit_s, USUAL_MBIT_S / dice.choices([1, 2, 5, 10], [9, 1, 1, 1])[0])
         region |= {"budget_mbit_s": mbit_s, "mbit_s": mbit_s * dice.choice([1, 1, 10])}

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/check.h"
+#include "config/least_budget.h"
 #include "global/leader/slice_plan.h"
 
 namespace headwater {
@@ -19,22 +20,36 @@ constexpr double kMostLentForServing = 0.5;
 constexpr Duration kSettling = std::chrono::seconds(1);
 constexpr Duration kPaidBack = 2 * kSettling;
 constexpr double kRounding = 1e-9;
-// A leader's agendas, ledger entries and reports, in a calm run. Any head may come to lead.
-constexpr double kHeadsKbitSForEachPeer = 8;
+// A leader's agendas, ledger entries and reports, for each peer. Any head may come to lead.
+constexpr double kUsualKbitSOfHead = 8;
 
 }  // namespace
 
-std::vector<double> UsualShares(const ClusterConfig& config, RegionId self,
-                                std::span<const RegionId> owners) {
-  if (config.stripes == 1) return {1};
+std::vector<UsualShare> UsualShares(const ClusterConfig& config, RegionId self,
+                                    std::span<const RegionId> owners) {
+  if (config.stripes == 1) return {{.share = 1}};
   const auto hubs =
       static_cast<std::uint32_t>(std::ranges::count(config.regions, false, &RegionConfig::removed));
-  const double of_head = std::min(
-      0.5, (hubs - 1) * kHeadsKbitSForEachPeer / 1000 / config.regions[self].budget_mbit_s);
-  std::vector<double> shares = LoadsOfStripes(owners, self, hubs, config.stripes);
-  const double loads = std::reduce(shares.begin(), shares.end());
-  for (double& share : shares) share *= (1 - of_head) / loads;
-  shares.front() += of_head;
+  const double budget_mbit_s =
+      std::max(config.regions[self].budget_mbit_s, LeastBudgetMbitS(hubs - 1, config.stripes));
+  const double of_kbit = (hubs - 1) / (1000 * budget_mbit_s);
+  const double of_head = kUsualKbitSOfHead * of_kbit;
+  const std::vector<double> loads = LoadsOfStripes(owners, self, hubs, config.stripes);
+  const double of_load = (1 - of_head) / std::reduce(loads.begin(), loads.end());
+  std::vector<UsualShare> shares;
+  double free = 1;
+  double wanted = kRounding;
+  for (const double load : loads) {
+    const bool is_head = shares.empty();
+    const double least = (is_head ? kLeastKbitSOfHead : kLeastKbitSOfWorker) * of_kbit;
+    shares.push_back({least, std::max(0.0, load * of_load + (is_head ? of_head : 0) - least)});
+    free -= least;
+    wanted += shares.back().spare;
+  }
+  for (auto& [share, spare] : shares) {
+    spare *= std::max(0.0, free) / wanted;
+    share += spare;
+  }
   return shares;
 }
 
@@ -54,7 +69,7 @@ void BudgetDealer::Take(std::uint32_t stripe, const Report& report, Instant now)
   }
 }
 
-void BudgetDealer::Advance(std::span<const double> usual, std::uint32_t peers, Instant now) {
+void BudgetDealer::Advance(std::span<const UsualShare> usual, std::uint32_t peers, Instant now) {
   double free = 1;
   for (Account& stripe : stripes_) {
     if (now >= stripe.settles_at) stripe.ceiling = stripe.order.share();
@@ -66,7 +81,7 @@ void BudgetDealer::Advance(std::span<const double> usual, std::uint32_t peers, I
   }
   HW_CHECK(free > -kRounding);
   const std::vector<double> wanted = Wanted(usual, peers);
-  if (!std::ranges::equal(wanted, usual) &&
+  if (!std::ranges::equal(wanted, usual, {}, {}, &UsualShare::share) &&
       std::ranges::count(stripes_, Report::FETCHING, &Account::backlog) > 0) {
     lent_until_ = now + kPaidBack;
   }
@@ -76,7 +91,7 @@ void BudgetDealer::Advance(std::span<const double> usual, std::uint32_t peers, I
     if (!fits || wanted[index] == stripe.order.share()) continue;
     free -= std::max(0.0, wanted[index] - stripe.ceiling);
     stripe.ceiling = std::max(stripe.ceiling, wanted[index]);
-    stripe.usual = usual[index];
+    stripe.usual = usual[index].share;
     stripe.order.set_share(wanted[index]);
     stripe.order.set_serial(stripe.order.serial() + 1);
     stripe.settles_at = Instant::max();
@@ -92,7 +107,8 @@ double BudgetDealer::bytes_per_s(Instant now) const {
   return sum;
 }
 
-std::vector<double> BudgetDealer::Wanted(std::span<const double> usual, std::uint32_t peers) const {
+std::vector<double> BudgetDealer::Wanted(std::span<const UsualShare> usual,
+                                         std::uint32_t peers) const {
   const auto count = static_cast<double>(stripes_.size());
   // Fetching comes before serving.
   const Report::Backlog worst = std::ranges::max(stripes_, {}, &Account::backlog).backlog;
@@ -102,10 +118,12 @@ std::vector<double> BudgetDealer::Wanted(std::span<const double> usual, std::uin
                     ? kLentForFetching
                     : std::min(kMostLentForServing, 1.0 / std::max(1U, peers));
   if (borrowers == count) lent = 0;
+  double pool = 0;
+  for (const UsualShare& each : usual) pool += lent * each.spare;
   std::vector<double> shares;
   for (const Account& stripe : stripes_) {
-    shares.push_back((1 - lent) * usual[shares.size()] +
-                     (stripe.backlog == worst ? lent / borrowers : 0));
+    const auto [share, spare] = usual[shares.size()];
+    shares.push_back(share - lent * spare + (stripe.backlog == worst ? pool / borrowers : 0));
   }
   return shares;
 }

@@ -15,9 +15,14 @@
 
 namespace headwater {
 
+struct UsualShare {
+  double share = 0;
+  double spare = 0;  // The part of it that the stripe's own messages don't need, and it may lend.
+};
+
 // Each stripe's share while none borrows, when shards are combined by `owners`.
-std::vector<double> UsualShares(const ClusterConfig& config, RegionId self,
-                                std::span<const RegionId> owners);
+std::vector<UsualShare> UsualShares(const ClusterConfig& config, RegionId self,
+                                    std::span<const RegionId> owners);
 
 // Invariant: the shares that the stripes may be using add up to at most one. A stripe gets more
 // only when others have confirmed that they have less, and their bytes on the way have arrived.
@@ -27,7 +32,7 @@ class BudgetDealer {
 
   void Take(std::uint32_t stripe, const proto::StripeReport& report, Instant now);
   // `peers` is the number of other hubs.
-  void Advance(std::span<const double> usual, std::uint32_t peers, Instant now);
+  void Advance(std::span<const UsualShare> usual, std::uint32_t peers, Instant now);
 
   // The newest order for that stripe.
   [[nodiscard]] const proto::BudgetShare& order(std::uint32_t stripe) const {
@@ -49,7 +54,7 @@ class BudgetDealer {
     double link_bytes_per_s = 0;  // The whole link's, at this stripe's pace.
   };
 
-  [[nodiscard]] std::vector<double> Wanted(std::span<const double> usual,
+  [[nodiscard]] std::vector<double> Wanted(std::span<const UsualShare> usual,
                                            std::uint32_t peers) const;
 
   std::vector<Account> stripes_;

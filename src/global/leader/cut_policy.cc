@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/median.h"
+#include "config/least_budget.h"
 #include "global/leader/beat.h"
 
 namespace headwater {
@@ -21,6 +22,7 @@ constexpr Duration kFirstPatience = 4s;
 constexpr Duration kStartedTogether = 2s;
 // About what its round trips make a version take, however fast the links are.
 constexpr double kRoundTripsS = 0.75;
+constexpr double kMessageBytesOfDelta = 100;
 constexpr double kLagForAnotherStep = 7;
 constexpr double kSlowestCatchUp = 1.5;
 constexpr double kFastestCatchUp = 2.3;
@@ -67,6 +69,20 @@ std::vector<int> MissingRoutes(const RunFacts& run) {
     }
   }
   return missing;
+}
+
+// The period in which a version's messages leave half of the thinnest voter's link free, should it
+// lead. Each hub is told of every delta, over the link's share that the head has.
+double MessagesS(const RunFacts& run, std::uint32_t stripes) {
+  const double hubs = LiveHubs(run);
+  double period_s = 0;
+  for (const HubFacts& hub : run.hubs) {
+    if (!hub.live || !hub.votes || hubs < 2) continue;
+    const double bytes_per_s =
+        std::max(hub.bytes_per_s / stripes / (hubs - 1), kLeastKbitSOfHead * 1e3 / 8);
+    period_s = std::max(period_s, 2 * kMessageBytesOfDelta * hubs / bytes_per_s);
+  }
+  return period_s;
 }
 
 // How many steps a hub that is behind should fetch for each new one. The older its region's work
@@ -309,7 +325,7 @@ void CutPolicy::SetPace(const RunFacts& run, Instant now) {
   const Concession concession = Concede(usual_, followers, config_.replicas().size() / 2 + 1);
   // Versions don't follow quick rounds, or work would grow stale twice as fast.
   const double least_s = config_.quick_rounds ? round_s - step_s / 2 : 0;
-  period_s_ = std::max({beat_s, concession.period_s, least_s});
+  period_s_ = std::max({beat_s, concession.period_s, least_s, MessagesS(run, config_.stripes)});
   version_s_ = std::max(fastest_s, concession.period_s);
   terms_.step_bits = concession.step_bits;
   double fewest_bits = terms_.step_bits;
