@@ -7,6 +7,8 @@ A form is one of these, or a commit of this repository, which is built first and
   plain     no limit inside regions, and hubs of one machine
   stripes   no limit inside regions, and hubs of 12 machines
   faults    as plain, while sites die and the leader crashes
+  bad-day   as plain, with all of halvard-faults.toml in 100 s, and one hub machine lost for good
+  thin      as plain, on links a tenth as wide, as for a model ten times as large
 
 Each run needs 32 idle cores.
 """
@@ -21,7 +23,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from headwater_lab.reports.summary import Report
-from measuring import ROOT
+from headwater_lab.scenarios.scenario_file import read_toml
+from headwater_lab.scenarios.toml_text import toml_of
+from measuring import ROOT, Document
 
 STRIPES = "--set=hub.stripes=12"
 # 400 Gbps, scaled like the other links.
@@ -32,9 +36,21 @@ FORMS = {
     "plain": ("--stop-at-loss",),
     "stripes": ("--stop-at-loss", STRIPES),
     "faults": ("--stop-at-loss", f"--scenario={ROOT}/scenarios/halvard-faults.toml"),
+    "bad-day": ("--stop-at-loss",),
+    "thin": ("--stop-at-loss", "--set=wan.mbit_s=0.77"),
 }
 # Earlier commits can't stop at the target. These lengths take them past it.
 DURATION_S = {"2b779bf": 500, "b76baea": 285}
+
+
+def bad_day() -> Document:
+    scenario = read_toml(ROOT / "scenarios/halvard-faults.toml")
+    for event in scenario["event"]:
+        event |= {key: event[key] / 6 for key in ("at_s", "for_s") if key in event}
+    for region in scenario["region"]:
+        region["spares"] = 1
+    scenario["event"].append({"at_s": 55, "do": "pause", "target": ["stripe:oslo/0"]})
+    return scenario
 
 
 @dataclass(frozen=True)
@@ -62,6 +78,10 @@ class Form:
         options = [*FORMS.get(self.name, ()), f"--set=seed={seed}", f"--out={self.folder(seed)}"]
         if self.name in DURATION_S:
             options.append(f"--set=duration_s={DURATION_S[self.name]}")
+        if self.name == "bad-day":
+            self.out.mkdir(parents=True, exist_ok=True)
+            (self.out / "bad-day.toml").write_text(toml_of(bad_day()))
+            options.append(f"--scenario={self.out}/bad-day.toml")
         command = [f"{self.checkout}/bench/time-to-loss", *options]
         subprocess.run(command, cwd=self.checkout, stdout=sys.stderr, check=False)
 

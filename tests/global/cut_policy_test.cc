@@ -145,6 +145,22 @@ TEST_F(CutPolicyTest, HubsThatStartedTogetherKeepTheirShardsAsTheirProbationsEnd
   }
 }
 
+TEST_F(CutPolicyTest, VersionsLeaveTheLeaderTimeToTellOfThem) {
+  config_.regions.resize(32, {.replica = false});
+  run_.values = 1000;
+  last().bytes_per_bit = 125;
+  const auto period_s = [this](double bytes_per_s) {
+    HubFacts hub = last();
+    hub.bytes_per_s = bytes_per_s;
+    run_.hubs.assign(32, hub);
+    CutPolicy policy(config_, {}, now_);
+    policy.Review(run_, now_);
+    return policy.period_s();
+  };
+  EXPECT_LT(period_s(1e6), 1);
+  EXPECT_GT(period_s(1e5), 1.5);
+}
+
 TEST_F(CutPolicyTest, OnlyInAStopThatFewOwnersHoldUpDoesAHubWithoutAVoteFetch) {
   const auto fetchers = [this](std::uint32_t shards) {
     run_.shards = shards;
