@@ -32,17 +32,33 @@ TEST(AddressBook, ASilentAddressHoldsUpTheNextOnlyBriefly) {
   EXPECT_EQ(book.Begin(kStart + 451ms), "b:1");
 }
 
-TEST(AddressBook, MoreAddressesMeanNoMoreDials) {
-  AddressBook book = *AddressBook::Parse("head:1");
-  for (int port = 1; port <= 20; ++port) book.Learn("other:" + std::to_string(port));
+// How often it dials each address in that time, if all refuse at once.
+std::map<std::string, int> DialsIn(AddressBook& book, Instant from, Instant to) {
   std::map<std::string, int> dials;
-  for (Instant now = kStart; now < kStart + 10s; now = std::max(now, book.due())) {
+  for (Instant now = std::max(from, book.due()); now < to; now = std::max(now, book.due())) {
     const std::string address = book.Begin(now).value();
     ++dials[address];
     book.End(address, now);
   }
+  return dials;
+}
+
+TEST(AddressBook, MoreAddressesMeanNoMoreDials) {
+  AddressBook book = *AddressBook::Parse("head:1");
+  for (int port = 1; port <= 20; ++port) book.Learn("other:" + std::to_string(port));
+  const std::map<std::string, int> dials = DialsIn(book, kStart, kStart + 10s);
   EXPECT_EQ(dials.size(), 21);
-  for (const auto& [address, count] : dials) EXPECT_EQ(count, address == "head:1" ? 100 : 5);
+  for (const auto& [address, count] : dials) EXPECT_EQ(count, address == "head:1" ? 35 : 3);
+}
+
+TEST(AddressBook, BacksOffToADialASecondUntilTheHubIsFound) {
+  AddressBook book = *AddressBook::Parse("head:1");
+  DialsIn(book, kStart, kStart + 1min);
+  EXPECT_EQ(DialsIn(book, kStart + 1min, kStart + 2min).at("head:1"), 60);
+  book.Stagger(1);
+  EXPECT_EQ(DialsIn(book, kStart + 2min, kStart + 3min).at("head:1"), 120);
+  book.Restart();
+  EXPECT_EQ(DialsIn(book, kStart + 3min, kStart + 3min + 1s).at("head:1"), 10);
 }
 
 TEST(AddressBook, AHubCanNeitherFloodItNorPassForTheUser) {

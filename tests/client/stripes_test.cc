@@ -57,7 +57,8 @@ class Stripes : public testing::TestWithParam<std::uint64_t> {
     welcome.set_silence_s(silence_s_);
     welcome.set_ticket(77);
     for (StripeId stripe = 0; stripe < stripes; ++stripe) {
-      welcome.add_stripe_addresses(hubs_[stripe].address());
+      welcome.add_stripe_addresses(stripe == 1 && !detour_.empty() ? detour_
+                                                                   : hubs_[stripe].address());
       welcome.add_site_addresses(hubs_[stripe].address());
     }
     head.Write(frame);
@@ -111,6 +112,7 @@ class Stripes : public testing::TestWithParam<std::uint64_t> {
   const std::string credential_ = testing::TempDir() + "site-" + std::to_string(RandomNonce());
   TestAuthority authority_;
   std::deque<ScriptedHub> hubs_;
+  std::string detour_;  // In place of stripe 1's address.
   double silence_s_ = 600;
   std::atomic<bool> interrupted_ = false;
   std::atomic<int> models_ = 0;
@@ -138,6 +140,20 @@ TEST_P(Stripes, PartsMayRunAheadOfTheHeadAndOfEachOther) {
   WritePart(1, 3, 100);
   StepUntil([&] { return x_.front() == 111; });
   EXPECT_EQ(x_.back(), 222);
+}
+
+TEST_P(Stripes, ADialToAStripeThatFailsIsMadeAgainWithoutANewHello) {
+  asio::io_context io;
+  asio::ip::tcp::acceptor rude(io, {asio::ip::address_v4::loopback(), 0});
+  detour_ = "127.0.0.1:" + std::to_string(rude.local_endpoint().port());
+  StartJoin(hubs_[0].address());
+  hubs_[0].Accept();
+  Welcome(hubs_[0]);
+  for (int dial = 0; dial < 2; ++dial) {
+    rude.async_accept([](std::error_code /*error*/, asio::ip::tcp::socket /*hangs_up*/) {});
+    io.restart();
+    ASSERT_EQ(io.run_one_for(30s), 1);
+  }
 }
 
 TEST_P(Stripes, EachStripeGetsItsPartOfAnUpdateWhileTheOthersAreNotReading) {

@@ -10,6 +10,9 @@
 namespace headwater {
 namespace {
 
+// Of the search so far. So backing off makes an outage at most this much longer.
+constexpr double kPauseShare = 0.1;
+
 std::string Trimmed(std::string_view text) {
   text.remove_prefix(std::min(text.size(), text.find_first_not_of(' ')));
   return std::string(text.substr(0, text.find_last_not_of(' ') + 1));
@@ -51,7 +54,10 @@ Instant AddressBook::DueAt(const Entry& entry) const {
   if (entry.began) return Instant::max();
   if (!entry.ended) return Instant::min();
   const std::size_t turns = &entry == entries_.data() ? 1 : entries_.size() - 1;
-  return *entry.ended + kRedialAfter * static_cast<Duration::rep>(turns);
+  const double searched_s = ToSeconds(*entry.ended - first_failure_.value());
+  const double pause_s = stagger_ * std::min(kPauseShare * searched_s, ToSeconds(kLongestPause));
+  return *entry.ended +
+         std::max(kRedialAfter, FromSeconds(pause_s)) * static_cast<Duration::rep>(turns);
 }
 
 Instant AddressBook::due() const {
@@ -76,9 +82,11 @@ void AddressBook::End(const std::string& address, Instant now) {
   Entry& entry = *std::ranges::find(entries_, address, &Entry::address);
   entry.began.reset();
   entry.ended = now;
+  if (!first_failure_) first_failure_ = now;
 }
 
 void AddressBook::Restart() {
+  first_failure_.reset();
   for (Entry& entry : entries_) entry.began = entry.ended = std::nullopt;
 }
 

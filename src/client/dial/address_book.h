@@ -12,11 +12,13 @@
 namespace headwater {
 
 // The favourite is where the head was last found, or said to be. It is dialed every kRedialAfter,
-// and the others share as many dials between them.
+// and the others share as many dials between them. Each dial costs a hub a handshake, so the pause
+// grows as a search goes on.
 class AddressBook {
  public:
   static constexpr std::size_t kMaxAddresses = 512;
   static constexpr Duration kRedialAfter = std::chrono::milliseconds(100);
+  static constexpr Duration kLongestPause = std::chrono::seconds(1);
   // A dial that has had no answer for this long no longer holds up the next.
   static constexpr Duration kHeadStart = std::chrono::milliseconds(250);
 
@@ -26,6 +28,10 @@ class AddressBook {
   // Both ignore what isn't an address, and any past the limit.
   void Learn(const std::string& address);
   void Favour(const std::string& address);
+
+  // Shortens its longer pauses by up to half, for a `random` from 0 to 1, so that the ranks that
+  // have lost a hub together don't dial together.
+  void Stagger(double random) { stagger_ = 1 - random / 2; }
 
   // When Begin will next have an address. Instant::max() while all are being dialed.
   [[nodiscard]] Instant due() const;
@@ -51,7 +57,9 @@ class AddressBook {
 
   [[nodiscard]] Instant DueAt(const Entry& entry) const;
 
-  std::vector<Entry> entries_;  // The favourite comes first.
+  std::vector<Entry> entries_;            // The favourite comes first.
+  std::optional<Instant> first_failure_;  // Of this search.
+  double stagger_ = 1;
 };
 
 }  // namespace headwater

@@ -2,6 +2,7 @@
 
 #include <openssl/crypto.h>
 
+#include "base/digest.h"
 #include "net/coroutines.h"
 #include "net/other_protocol.h"
 
@@ -12,6 +13,11 @@ namespace {
 [[maybe_unused]] const int kKeepsOpenSsl = OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
 
 }  // namespace
+
+HubDialer::HubDialer(asio::io_context& io, TlsContext tls, AddressBook book, Duration timeout)
+    : tls_(std::move(tls)), book_(std::move(book)), timeout_(timeout), wake_(io) {
+  book_.Stagger(static_cast<double>(RandomNonce()) * 0x1p-64);
+}
 
 asio::awaitable<HubDialer::Outcome> HubDialer::Next() {
   while (outcomes_.empty()) {

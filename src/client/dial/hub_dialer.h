@@ -23,8 +23,7 @@ class HubDialer {
     Result<std::shared_ptr<Channel>> channel;
   };
 
-  HubDialer(asio::io_context& io, TlsContext tls, AddressBook book, Duration timeout)
-      : tls_(std::move(tls)), book_(std::move(book)), timeout_(timeout), wake_(io) {}
+  HubDialer(asio::io_context& io, TlsContext tls, AddressBook book, Duration timeout);
 
   asio::awaitable<Outcome> Next();
   // Ends the search. The next one starts with this address.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <deque>
 
 #include "base/try.h"
@@ -18,6 +19,7 @@ constexpr Duration kWelcomeWithin = 10s;
 constexpr Duration kHeartbeatUntilWelcome = 250ms;
 // A hub that refuses a site closes all its connections, and the reason comes on only one of them.
 constexpr Duration kRefusalWithin = 100ms;
+constexpr std::array<Duration, 4> kStripeRedials = {50ms, 100ms, 200ms, 400ms};
 // The protocol has a few frames in flight at most, so more means that the hub has stopped reading.
 constexpr std::size_t kMaxQueuedFrames = 256;
 // In units of T. The head's heartbeats go on while a stripe's part of a model stands still.
@@ -180,7 +182,16 @@ void HubConnection::Attach(const proto::Welcome& welcome) {
 }
 
 asio::awaitable<void> HubConnection::Dial(std::shared_ptr<Lane> lane, std::string address) {
-  const Result<std::shared_ptr<Channel>> channel = co_await Channel::Dial(tls_, address, silence_);
+  const Instant deadline = Clock::now() + silence_;
+  Result<std::shared_ptr<Channel>> channel = co_await Channel::Dial(tls_, address, silence_);
+  // Giving up would make every rank of the site dial all its connections again.
+  asio::steady_timer timer(over_.get_executor());
+  for (const Duration pause : kStripeRedials) {
+    if (channel.ok() || channel.error().code != ErrorCode::kUnavailable) break;
+    co_await Wait(timer, pause);
+    if (ended_ || Clock::now() >= deadline) break;
+    channel = co_await Channel::Dial(tls_, address, deadline - Clock::now());
+  }
   if (channel.ok()) {
     lane->Start(*channel);
   } else {
