@@ -62,6 +62,7 @@ class RunningHead final : private HubView, public StripeHost {
     }
     MindCrew();
     const HeadLife::Facts facts = Facts();
+    had_sites_ = had_sites_ || facts.has_sites;
     std::unique_lock lock(mutex_);
     const HeadLife::Effects effects = life_.OnTick(facts, Clock::now());
     if (effects.aside && region_) region_->SetAside(*effects.aside);
@@ -184,6 +185,7 @@ class RunningHead final : private HubView, public StripeHost {
     SiteService::Options region{.stripe_addresses = {assignment().site_address()},
                                 .send = std::bind_front(&RunningHead::OrderRegion, links),
                                 .wake = [this] { Wake(); },
+                                .had_sites = std::exchange(had_sites_, false),
                                 .fits = options.fits};
     for (const auto& [stripe, link] : links) {
       region.stripe_addresses.push_back(
@@ -470,6 +472,7 @@ class RunningHead final : private HubView, public StripeHost {
   }
 
   const std::unique_ptr<WorkerLinks> links_;
+  bool had_sites_ = false;  // In the last whole shift.
   DrainMark drain_mark_{assignment().options.runtime_dir};
   std::mutex mutex_;                     // For the next four.
   std::unique_ptr<SiteService> region_;  // Null unless the shift has every stripe.

@@ -30,6 +30,7 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
         own_(own),
         region_(config, self, hub_nonce_, *this) {
     for (StripeId stripe = 0; stripe < config.stripes; ++stripe) Order(stripe, BeginOrder());
+    if (options_.had_sites) Tell([&](Instant now) { region_.AwaitReturns(now); });
     clock_ = std::jthread([this] { KeepTime(); });
   }
 

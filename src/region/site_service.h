@@ -60,6 +60,7 @@ class SiteService : public RegionalTier {
     std::function<void(StripeId, const proto::RegionOrder&)> send;
     // The view's `open_base` or `held` has changed. May be empty.
     std::function<void()> wake;
+    bool had_sites = false;  // The hub's last shift.
     // Fails if the hub can't begin a run with that model. May be empty.
     std::function<Status(const Layout&)> fits;
   };

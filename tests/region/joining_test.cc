@@ -245,6 +245,26 @@ TEST(Resuming, ASiteThatIsSlowToGiveItsModelDoesNotHoldUpAHubThatHasAVersion) {
   EXPECT_EQ(slow.Await(proto::ToSite::kModel).value().model().label().version().number(), 7);
 }
 
+TEST(Resuming, AHubThatHadSitesAsksOneForItsModelBeforeItMovesOntoItsVersion) {
+  TestHub hub;
+  hub.Restart(/*had_sites=*/true);
+  hub->Hold();
+  EXPECT_FALSE(hub->view().held);
+  ScriptedSite site(hub);
+  site.SendHello("site", 1, TestHub::VersionOf(6));
+  ASSERT_TRUE(site.Await(proto::ToSite::kAsk));
+  site.SendAll(4);
+  EXPECT_EQ(site.Await(proto::ToSite::kModel).value().model().label().version().number(), 6);
+  EXPECT_TRUE(Eventually([&] { return hub->view().held; }));
+}
+
+TEST(Resuming, ItMovesOnIfNoneReturns) {
+  TestHub hub;
+  hub.Restart(/*had_sites=*/true);
+  hub->Hold();
+  EXPECT_TRUE(Eventually([&] { return hub->view().held; }));
+}
+
 TEST_P(Joining, ASiteJoinsWholeWhileRoundsGoOn) {
   TestHub hub = MakeHub(8);
   hub.Begin(1);

@@ -83,7 +83,7 @@ class TestHub {
     stripes_.clear();
   }
 
-  void Restart() {
+  void Restart(bool had_sites = false) {
     Stop();
     link_.emplace(1);
     const TlsContext tls = authority_.Issue(Role::kHub, "oslo");
@@ -108,7 +108,8 @@ class TestHub {
     const auto send = [this](StripeId stripe, const proto::RegionOrder& order) {
       asio::post(*link_, [=, this] { EXPECT_TRUE(worker(stripe).OnOrder(order).ok()); });
     };
-    head_ = SiteService::Start(config_, 0, stripes_.front(), {addresses_, {}, send, wake});
+    head_ =
+        SiteService::Start(config_, 0, stripes_.front(), {addresses_, {}, send, wake, had_sites});
     head_->Serve();
     started.set_value();
   }

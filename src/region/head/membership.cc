@@ -14,10 +14,14 @@
 namespace headwater::regional {
 namespace {
 
-// Sites dial again every quarter of a second at most.
+// After a short outage, sites dial again well within this time.
 constexpr Duration kResumeWindow = std::chrono::milliseconds(400);
-// A site that gives the model more slowly than this isn't waited for, once the hub has a version.
+// Ranks dial at least once a second, and a worker that has just started holds them up for up to 2
+// s.
+constexpr Duration kTimeToReturn = std::chrono::milliseconds(3500);
+// A hub that has a version waits this much longer for a gift than the gift should take.
 constexpr Duration kGiftPatience = std::chrono::seconds(2);
+constexpr int kGiftBits = 32;
 constexpr double kGiftBytesPerS = 1e9 / 8;
 
 }  // namespace
@@ -26,6 +30,7 @@ Membership::Membership(const ClusterConfig& config, std::uint64_t hub_nonce, con
     : silence_(config.silence),
       lan_bits_(config.lan_bits),
       model_bits_(config.model_bits),
+      round_steps_(config.round_steps),
       hub_nonce_(hub_nonce),
       driver_(parts.driver),
       stripes_(parts.stripes),
@@ -44,6 +49,26 @@ Instant Membership::Advance(Instant now) {
   Review();
   AskDonor(now);
   return now + std::min(roster_.tick(), kResumeWindow / 4);
+}
+
+void Membership::AwaitReturns(Instant now) {
+  if (!returns_due_at_) returns_due_at_ = now + kTimeToReturn;
+}
+
+void Membership::OnPace(Duration step) {
+  if (step > Duration()) quickest_step_ = std::min(step, quickest_step_.value_or(step));
+}
+
+bool Membership::resuming(Instant now) const {
+  if (admission_.layout()) return false;
+  if (givers_.empty()) return now < returns_due_at_.value_or(now);
+  if (!donation_) return seeding_;
+  // A link that carries an update in each round carries the gift within this time. Without the
+  // gift, all sites would fetch as much.
+  const Duration at_rounds_pace =
+      quickest_step_.value_or(Duration()) * round_steps_ * kGiftBits / lan_bits_;
+  return now <
+         donation_->asked_at + kGiftPatience + std::max(donation_->on_usual_lan, at_rounds_pace);
 }
 
 void Membership::Seeded(proto::RegionPass::Kind pass) {
@@ -102,6 +127,7 @@ void Membership::OnHello(ConnectionId connection, Applicant applicant, Instant n
     }
     return;
   }
+  if (applicant.held) AwaitReturns(now);
   Welcome(connection, applicant);
   const bool attached = stripes_.Open(connection, applicant);
   const SiteEntry& site = roster_.Add(connection, std::move(applicant), now);
@@ -253,8 +279,8 @@ void Membership::AskDonor(Instant now) {
                    ? fmt::format("its model, of version {}", request->label->version.number)
                    : "the run's first weights");
   const auto bytes = static_cast<double>(site.first().layout->values() * sizeof(float));
-  donation_.emplace(Donation{*request, Exchange(site, site.first().layout, false),
-                             now + kGiftPatience + FromSeconds(bytes / kGiftBytesPerS)});
+  donation_.emplace(Donation{*request, Exchange(site, site.first().layout, false), now,
+                             FromSeconds(bytes / kGiftBytesPerS)});
   donation_->exchange.Begin(stripes_.NewUpdateId());
   givers_.clear();
   for (const auto& [index, rank] : site.ranks) {

@@ -44,6 +44,10 @@ class Membership {
   void OnDataClosed(StripeId stripe, const proto::RegionReport::Closed& closed);
   void OnGiftPart(const Roster::Place& place, const Squares& squares);
 
+  // Sites that hold a model are about to dial, so the hub's first version may wait for one's gift.
+  void AwaitReturns(Instant now);
+  // A site's steps take so long.
+  void OnPace(Duration step);
   void WantFirstWeights() { admission_.WantFirstWeights(!has_first_weights_); }
   void Seeded(proto::RegionPass::Kind pass);
   // Just before the region takes its first version from the hub.
@@ -64,10 +68,7 @@ class Membership {
   [[nodiscard]] const Admission& admission() const { return admission_; }
   [[nodiscard]] const std::vector<TensorSpec>& offered_constants() const { return offered_; }
   // Whether a restarted hub's first model is on its way from a site.
-  [[nodiscard]] bool resuming(Instant now) const {
-    const bool soon = seeding_ || (donation_ && now < donation_->due_at);
-    return !admission_.layout() && soon && !givers_.empty();
-  }
+  [[nodiscard]] bool resuming(Instant now) const;
   [[nodiscard]] bool asked(SiteId site) const {
     return donation_ && donation_->request.site == site;
   }
@@ -77,7 +78,8 @@ class Membership {
   struct Donation {
     Admission::Request request;
     Exchange exchange;
-    Instant due_at;
+    Instant asked_at;
+    Duration on_usual_lan{};
   };
 
   Status CheckModel(Applicant& applicant) const;
@@ -97,6 +99,7 @@ class Membership {
   Duration silence_;
   int lan_bits_;
   int model_bits_;
+  std::uint32_t round_steps_;
   std::uint64_t hub_nonce_;
   RegionDriver& driver_;
   StripeGroup& stripes_;
@@ -111,6 +114,8 @@ class Membership {
   bool review_due_ = false;
   bool drained_ = false;
   bool adrift_ = false;
+  std::optional<Instant> returns_due_at_;
+  std::optional<Duration> quickest_step_;
   std::optional<Donation> donation_;
   bool seeding_ = false;                  // A gift waits for its pass.
   std::vector<ModelFeed::Giver> givers_;  // Of the last gift, unless it is first weights.

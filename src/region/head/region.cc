@@ -138,7 +138,9 @@ Status Region::Handle(const Roster::Place& place, const proto::FromSite& message
       message.has_offer() ? message.offer().step_seconds() : message.heartbeat().step_seconds();
   if (std::isnan(step_seconds) || step_seconds < 0) return Violation("it sent a bad step time");
   if (place.rank->hello.rank == 0) {
-    rounds_.Pace(place.site->id, FromSeconds(std::min(step_seconds, kLongestStepSeconds)));
+    const Duration step = FromSeconds(std::min(step_seconds, kLongestStepSeconds));
+    rounds_.Pace(place.site->id, step);
+    membership_.OnPace(step);
   }
   if (message.heartbeat().has_claim()) {
     subleases_.OnClaim(*place.rank, message.heartbeat().claim(),

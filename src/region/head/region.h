@@ -42,6 +42,7 @@ class Region : private Membership::Listener {
   // From the global tier, as in RegionalTier.
   void SetRun(const RunView& run, Instant now);
   [[nodiscard]] RegionView view(Instant now) const;
+  void AwaitReturns(Instant now) { membership_.AwaitReturns(now); }
   void WantFirstWeights() { membership_.WantFirstWeights(); }
   void OnGranted(std::uint64_t incarnation);
   void OnJudged(const proto::Judgement& judgement, std::uint64_t parent);
