@@ -6,6 +6,7 @@ namespace headwater {
 namespace {
 
 constexpr std::size_t kMaxRefusalBytes = 1000;
+constexpr Duration kTick = std::chrono::milliseconds(100);
 
 Error Overflow() {
   return {ErrorCode::kUnavailable,
@@ -50,7 +51,7 @@ void PeerLink::Begin(std::shared_ptr<Channel> channel) {
                      peer.Holder())});
   }
   if (ended()) return channel->Close();
-  SetTick(kHeartbeat);
+  SetTick(kTick);
   Start(std::move(channel));
 }
 
@@ -65,6 +66,7 @@ void PeerLink::Send(const proto::PeerFrame& frame) {
 }
 
 void PeerLink::QueuePieces(const std::shared_ptr<const std::string>& body) {
+  sent_at_ = Clock::now();
   proto::PeerPiece header;
   ByteView rest = AsBytes(*body);
   do {
@@ -119,7 +121,7 @@ Status PeerLink::OnFrame(const proto::PeerPiece& header, Bytes& piece) {
 void PeerLink::OnTick() {
   if (const Duration patience = patience_; silent_for() > patience) {
     End({ErrorCode::kUnavailable, fmt::format("it was silent for {} s", ToSeconds(patience))});
-  } else if (queued() == 0 && !refused_) {
+  } else if (queued() == 0 && !refused_ && Clock::now() - sent_at_ >= HeartbeatOf(silence_)) {
     Send({});
   }
 }

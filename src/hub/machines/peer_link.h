@@ -23,7 +23,8 @@ class PeerLink : public FrameLoop<proto::PeerPiece, proto::PeerPiece> {
   // Called on the link's thread, so it must not wait. A failure ends the link.
   using Receiver = std::function<Status(proto::PeerFrame frame)>;
 
-  static constexpr Duration kHeartbeat = std::chrono::milliseconds(100);
+  // A link that has sent nothing for this long sends an empty frame.
+  static constexpr Duration HeartbeatOf(Duration silence) { return silence / 10; }
   // Past this many bytes that wait in either direction, the link ends.
   static constexpr std::uint64_t kMaxQueuedBytes = std::uint64_t{256} << 20;
 
@@ -78,6 +79,7 @@ class PeerLink : public FrameLoop<proto::PeerPiece, proto::PeerPiece> {
   // Only for the link's thread.
   std::string arriving_;  // The pieces of a frame so far.
   bool refused_ = false;
+  Instant sent_at_;
 
   std::atomic<std::uint64_t> outbox_bytes_ = 0;
 

@@ -302,7 +302,7 @@ void Peers::DropOffer() {
 void Peers::Announce() {
   const Stance stance = placement_.stance();
   if (std::exchange(announced_, stance) == stance && Clock::now() < announce_at_) return;
-  announce_at_ = Clock::now() + PeerLink::kHeartbeat - kTick;
+  announce_at_ = Clock::now() + PeerLink::HeartbeatOf(silence_) - 2 * kTick;
   for (const auto& [machine, link] : followers_) link->Send(FrameOf(stance, own_start_, files_));
 }
 
