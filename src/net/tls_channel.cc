@@ -16,7 +16,6 @@ namespace headwater {
 namespace {
 
 constexpr std::size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
-constexpr std::size_t kBatchBytes = 8 * kRecordBytes;
 // A busy connection lets the others on its thread run after this much.
 constexpr std::size_t kYieldBytes = std::size_t{1} << 20;
 // A site's header that is larger than this comes out of its Listener's quota.
@@ -93,7 +92,6 @@ TlsChannel::TlsChannel(TlsContext tls, asio::ip::tcp::socket socket)
   BIO_set_data(sink, &ciphertext_);
   BIO_set_init(sink, 1);
   SSL_set0_wbio(ssl_.get(), sink);
-  SSL_set_default_read_buffer_len(ssl_.get(), kBatchBytes);
 }
 
 asio::awaitable<Status> TlsChannel::Read(google::protobuf::MessageLite& header, Bytes& body) {
@@ -105,7 +103,10 @@ asio::awaitable<Status> TlsChannel::Read(google::protobuf::MessageLite& header, 
 
 asio::awaitable<Status> TlsChannel::ReadHeader(google::protobuf::MessageLite& header) {
   const auto self = shared_from_this();
-  if (bytes_since_yield_ >= kYieldBytes) {
+  if (!failure_ && intake_.drained() && SSL_has_pending(ssl_.get()) == 0) {
+    bytes_since_yield_ = 0;
+    co_await Wait(asio::socket_base::wait_read);  // A read would most likely find nothing.
+  } else if (bytes_since_yield_ >= kYieldBytes) {
     bytes_since_yield_ = 0;
     co_await asio::post(socket_.get_executor(), asio::use_awaitable);
   }

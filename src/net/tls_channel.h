@@ -11,11 +11,12 @@
 #include "net/channel.h"
 #include "net/openssl.h"
 #include "net/quota.h"
+#include "net/socket_intake.h"
 
 namespace headwater {
 
-// OpenSSL reads straight from the non-blocking socket. It writes into a buffer, so that one system
-// call sends many records and none can raise SIGPIPE.
+// OpenSSL reads from a buffer and writes into one, so that one system call moves many records and
+// none can raise SIGPIPE.
 class TlsChannel final : public Channel, public std::enable_shared_from_this<TlsChannel> {
  public:
   // RFC 8446 allows an AES-GCM key 2^24.5 records, and OpenSSL doesn't change keys by itself.
@@ -60,6 +61,8 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   [[nodiscard]] asio::ip::tcp::socket& socket() override { return socket_; }
 
  private:
+  static constexpr std::size_t kBatchBytes = std::size_t{8} * SSL3_RT_MAX_PLAIN_LENGTH;
+
   static Error Lost(int error_number);
 
   void Disconnect();
@@ -98,6 +101,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   pid_t process_ = ::getpid();
   asio::ip::tcp::socket socket_;
   asio::steady_timer deadline_;
+  SocketIntake intake_;
   Bytes ciphertext_;
   Owned<SSL, SSL_free> ssl_;
   std::shared_ptr<const Identity> peer_;             // As of the handshake.

@@ -93,8 +93,7 @@ asio::awaitable<Status> TlsChannel::Negotiate() {
   socket_.non_blocking(true, error);
   if (!error) socket_.set_option(asio::ip::tcp::no_delay(true), error);
   if (error) co_return Fail(Lost(error.value()));
-  BIO* source = BIO_new_socket(socket_.native_handle(), BIO_NOCLOSE);
-  HW_CHECK(source != nullptr);
+  BIO* source = intake_.Open(socket_.native_handle());
   SSL_set0_rbio(ssl_.get(), source);
 
   while (!failure_) {
@@ -185,7 +184,7 @@ void TlsChannel::Establish() {
   deadline_.cancel();
   peer_credential_ = tls_.Meet(*peer_);
   if (protocol() == kProtocol) tls_.NoteLink(*peer_);
-  SSL_set_read_ahead(ssl_.get(), 1);  // Only now, so that a stranger can't fill the buffer.
+  intake_.ReadAhead(kBatchBytes);  // Only now, so that a stranger can't fill the buffer.
   SSL_set_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
 }
 
