@@ -142,7 +142,9 @@ class FrameLoop : public std::enable_shared_from_this<FrameLoop<In, Out>> {
 
   asio::awaitable<void> Tick(std::shared_ptr<FrameLoop> /*self*/) {
     while (!closed_) {
-      if (period_) ticker_.expires_after(*period_);
+      // At multiples of the period, so that one wake-up serves all of a thread's connections.
+      if (const Instant now = Clock::now(); period_)
+        ticker_.expires_at(now + *period_ - now.time_since_epoch() % *period_);
       co_await Wait(ticker_);
       if (!closed_) OnTick();
     }

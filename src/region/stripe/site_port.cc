@@ -13,8 +13,8 @@ namespace {
 constexpr std::int64_t kMostConnections = 16'384;
 // TLS is most of a hub's work, so a large stripe may need every core for it. Threads that aren't
 // needed cost a tenth of a small hub's CPU in wake-ups.
-constexpr std::size_t kLeastThreads = 2;
-constexpr std::uint64_t kValuesPerThread = 4 << 20;
+constexpr std::size_t kLeastThreads = 1;
+constexpr std::uint64_t kValuesPerThread = 3 << 20;
 constexpr std::size_t kConnectionsPerThread = 64;
 
 }  // namespace
