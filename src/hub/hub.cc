@@ -28,7 +28,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kPoll = 20ms;
+constexpr Duration kPoll = 50ms;
 constexpr Duration kFailuresStallAfter = 5s;
 constexpr Duration kShowFilesEvery = 200ms;
 // In the runtime folder, from a process that gave its stripe up to the next one.

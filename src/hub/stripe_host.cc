@@ -11,6 +11,8 @@ namespace {
 
 // The other hubs have long given up on one that has not run for this long.
 constexpr Duration kStalled = std::chrono::seconds(5);
+// A worker keeps no beat, so only its retries wait for a tick.
+constexpr Duration kWorkersTick = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -279,7 +281,7 @@ Status StripeHost::ReadWeights(std::uint64_t version, std::uint64_t skip, const 
 }
 
 void StripeHost::Tick() {
-  ticker_.expires_after(kTick);
+  ticker_.expires_after(assignment_.stripe == 0 ? kTick : kWorkersTick);
   ticker_.async_wait([this](const asio::error_code& error) {
     if (error) return;
     ticked_at_ = Clock::now();

@@ -108,7 +108,7 @@ class HubConnection::Lane final : public FrameLoop<proto::ToSite, proto::FromSit
       hub_->End({ErrorCode::kUnavailable, "the hub has gone silent"});
     } else if (std::min(awake() - idle_at_, quiet_for()) > kStallSilences * hub_->silence_) {
       Close({ErrorCode::kUnavailable, "its part of a model has stalled"});
-    } else if (queued() <= (part_ == 0 ? 1 : 0)) {
+    } else if (part_ == 0 ? queued() <= 1 : queued() == 0 && silent_for() > hub_->silence_ / 4) {
       proto::FromSite frame;
       *frame.mutable_heartbeat() = part_ == 0 ? hub_->handler_.Heartbeat() : proto::Heartbeat();
       Send(std::move(frame));

@@ -16,7 +16,7 @@ namespace {
 using namespace std::chrono_literals;
 using Frame = proto::PeerFrame;
 
-constexpr Duration kTick = 20ms;
+constexpr Duration kTick = 50ms;
 constexpr Duration kRedial = 100ms;
 constexpr Duration kLongestSilence = 5s;
 constexpr Duration kConflictLasts = 2s;
@@ -302,7 +302,7 @@ void Peers::DropOffer() {
 void Peers::Announce() {
   const Stance stance = placement_.stance();
   if (std::exchange(announced_, stance) == stance && Clock::now() < announce_at_) return;
-  announce_at_ = Clock::now() + PeerLink::HeartbeatOf(silence_) - 2 * kTick;
+  announce_at_ = Clock::now() + PeerLink::HeartbeatOf(silence_) - kTick;
   for (const auto& [machine, link] : followers_) link->Send(FrameOf(stance, own_start_, files_));
 }
 
