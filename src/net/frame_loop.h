@@ -76,6 +76,8 @@ class FrameLoop : public std::enable_shared_from_this<FrameLoop<In, Out>> {
  protected:
   // False leaves its body, and all that follows it, in the socket until Wake.
   virtual bool Takes(const In& /*header*/) { return true; }
+  // May swap `body` for the buffer that this frame's body is to be read into.
+  virtual void Place(const In& /*header*/, Bytes& /*body*/) {}
   // A failure closes the connection. The body may be moved from.
   virtual Status OnFrame(const In& header, Bytes& body) = 0;
   // The next write waits for it.
@@ -113,7 +115,10 @@ class FrameLoop : public std::enable_shared_from_this<FrameLoop<In, Out>> {
         status = written_;
         if (status.ok()) co_await Wait(reader_);
       }
-      if (status.ok() && !closed_) status = co_await channel_->ReadBody(body);
+      if (status.ok() && !closed_) {
+        Place(header, body);
+        status = co_await channel_->ReadBody(body);
+      }
       heard_at_ = awake();
       if (status.ok() && !closed_) status = OnFrame(header, body);
       if (!status.ok()) Close(status.error());

@@ -109,6 +109,10 @@ bool SiteConnection::Takes(const proto::FromSite& message) {
   return !early;
 }
 
+void SiteConnection::Place(const proto::FromSite& message, Bytes& body) {
+  if (incoming_ && !message.chunk().runs().empty()) body = pool_.Take();
+}
+
 void SiteConnection::TakeFirst(const proto::FromSite& message) {
   if (!message.has_hello() && !message.has_attach()) return Drop("it sent no hello");
   if (message.hello().reader()) return owner_.OnReader(Release());
@@ -141,13 +145,7 @@ Status SiteConnection::OnFrame(const proto::FromSite& message, Bytes& body) {
 
 Status SiteConnection::TakeChunk(const proto::Chunk& chunk, Bytes& body) {
   if (!incoming_) return Error{ErrorCode::kInvalid, "a chunk came without credit"};
-  // Between uploads a connection keeps no buffer, so a first chunk's is not the pool's.
-  if (!std::exchange(incoming_->begun, true)) {
-    const Bytes first = std::exchange(body, pool_.Take());
-    body.resize(first.size());
-    std::copy_n(first.data(), first.size(), body.data());
-  }
-  HW_TRY(incoming_->upload.Add(chunk, std::exchange(body, chunk.last() ? Bytes() : pool_.Take())));
+  HW_TRY(incoming_->upload.Add(chunk, std::exchange(body, {})));
   AllowTime();
   if (chunk.last()) {
     read_by_ = Duration::max();

@@ -38,7 +38,6 @@ class SiteConnection : public FrameLoop<proto::FromSite, proto::ToSite> {
   struct Incoming {
     Upload upload;
     std::function<void(StagedPart)> on_uploaded;
-    bool begun = false;
   };
 
   // It holds `slot` for as long as it lives.
@@ -66,6 +65,7 @@ class SiteConnection : public FrameLoop<proto::FromSite, proto::ToSite> {
   void Drop(const std::string& reason);
 
   bool Takes(const proto::FromSite& message) override;
+  void Place(const proto::FromSite& message, Bytes& body) override;
   Status OnFrame(const proto::FromSite& message, Bytes& body) override;
   void OnIdle() override;
   void OnTick() override;
