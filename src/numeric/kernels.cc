@@ -195,6 +195,11 @@ void AddScaled(std::span<const float> from, float weight, std::span<float> to) {
   HWY_DYNAMIC_DISPATCH(AddScaledKernel)(from, weight, to);
 }
 
+void Copy(std::span<const float> from, std::span<float> to) {
+  HW_CHECK(from.size() == to.size());
+  std::copy_n(from.data(), from.size(), to.data());
+}
+
 void Subtract(std::span<const float> left, std::span<const float> right, std::span<float> out) {
   HW_CHECK(left.size() == out.size() && right.size() == out.size());
   HWY_DYNAMIC_DISPATCH(SubtractKernel)(left, right, out);
@@ -227,7 +232,7 @@ void Widen(DType dtype, const void* from, std::span<float> to) {
 
 void Narrow(std::span<const float> from, DType dtype, void* to) {
   if (dtype == DType::kFloat32) {
-    std::ranges::copy(from, static_cast<float*>(to));
+    Copy(from, {static_cast<float*>(to), from.size()});
   } else if (dtype == DType::kInt64) {
     std::ranges::transform(from, static_cast<std::int64_t*>(to), NearestInteger);
   } else {

@@ -11,6 +11,8 @@ namespace headwater {
 
 void AddScaled(std::span<const float> from, float weight,
                std::span<float> to);  // to += weight * from
+// With GCC 12, std::ranges::copy moves constant floats one at a time.
+void Copy(std::span<const float> from, std::span<float> to);
 void Subtract(std::span<const float> left, std::span<const float> right, std::span<float> out);
 void Scale(float factor, std::span<float> values);
 double SumOfSquares(std::span<const float> values);

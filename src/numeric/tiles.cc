@@ -9,6 +9,7 @@
 #include "base/parallel.h"
 #include "base/runs.h"
 #include "numeric/codec.h"
+#include "numeric/kernels.h"
 
 namespace headwater {
 namespace {
@@ -78,7 +79,7 @@ TileScratch::TileScratch(std::size_t count, Unset /*unset*/) : values_(OwnScratc
 
 TileScratch::TileScratch(std::span<const float> copied)
     : values_(OwnScratch().Push(copied.size())) {
-  std::ranges::copy(copied, values_.begin());
+  Copy(copied, values_);
 }
 
 TileScratch::~TileScratch() { --OwnScratch().used; }

@@ -115,7 +115,7 @@ double Predictor::Alignment() const {
     if (in_flight_.empty() || !model_.version() || layout.holds_buffers(shard)) break;
     const Tile tile = TilesOf(layout, shard).front();
     const TileScratch weights(tile.values.count);
-    const TileScratch momentum(tile.values.count);
+    const TileScratch momentum(tile.values.count, TileScratch::kUnset);
     const TileScratch delta(tile.values.count);
     Foresee(tile, *weights, *momentum);
     in_flight_.back().pieces[shard].AddDecoded(tile.index, 1, *delta);
@@ -127,13 +127,13 @@ double Predictor::Alignment() const {
 const proto::OuterRule& Predictor::Foresee(const Tile& tile, std::span<float> weights,
                                            std::span<float> momentum) const {
   if (sketch_) {
-    std::ranges::copy(tile.values.Of(*sketch_), weights.begin());
+    Copy(tile.values.Of(*sketch_), weights);
     std::ranges::fill(momentum, 0.0F);
     return rule_;
   }
   const std::vector<const Preview*> previews = PreviewsOf(tile.shard);
-  std::ranges::copy(tile.values.Of(model_.weights()), weights.begin());
-  std::ranges::copy(tile.values.Of(model_.momentum()), momentum.begin());
+  Copy(tile.values.Of(model_.weights()), weights);
+  Copy(tile.values.Of(model_.momentum()), momentum);
   for (const Preview* preview : previews) {
     ApplySlice(preview->slices[tile.shard].value(), tile.index, preview->step.rule,
                /*buffers=*/false, momentum, weights);
@@ -165,7 +165,7 @@ void Predictor::WriteOwnSnapshots(const Tile& tile, std::span<const float> progr
 void Predictor::Predict(const Tile& tile, float hold, std::span<const float> progress,
                         std::span<float> regional) const {
   const TileScratch gap(regional);
-  const TileScratch momentum(tile.values.count);
+  const TileScratch momentum(tile.values.count, TileScratch::kUnset);
   const proto::OuterRule& rule = Foresee(tile, regional, *momentum);
   if (model_.layout()->holds_buffers(tile.shard))
     return WriteOwnSnapshots(tile, progress, regional);
