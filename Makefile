@@ -27,15 +27,15 @@ export CCACHE_BASEDIR ?= $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 
 .PHONY: build deb wheel demo all test test-cpp test-python test-torch test-stacks lint lint-style lint-types lint-tidy \
-        lint-compilers format sanitize sanitize-short fuzz packages dev-packages
+        lint-compilers format sanitize sanitize-short fuzz packages dev-packages openssl
 
 # The programs in build/bin, the C++ library, and .venv/bin/headwater-lab.
-build: packages .venv/bin/headwater-lab
+build: packages openssl .venv/bin/headwater-lab
 	test -f build/build.ninja || cmake -S . -B build -G Ninja -DHEADWATER_TESTS=OFF
 	cmake --build build -j $(JOBS) --target $(PROGRAMS) headwater_shared
 
 # dist/headwater_VERSION_ARCH.deb, for the machines of hubs.
-deb: packages
+deb: packages openssl
 	@.ci/install-packages .ci/packages-deb.txt
 	test -f build/build.ninja || cmake -S . -B build -G Ninja -DHEADWATER_TESTS=OFF
 	cmake --build build -j $(JOBS) --target headwater
@@ -49,7 +49,7 @@ demo: build
 	.venv/bin/headwater-lab demo
 
 # Also the Python module, the tests and the benchmarks.
-all: dev-packages .venv/tools-installed
+all: dev-packages openssl .venv/tools-installed
 	cmake -S . -B build -G Ninja -DHEADWATER_TESTS=ON -DHEADWATER_PYTHON=ON \
 	  -DPython_EXECUTABLE="$(CURDIR)/$(PYTHON)"
 	cmake --build build -j $(JOBS)
@@ -128,6 +128,11 @@ packages:
 
 dev-packages: packages
 	@.ci/install-packages .ci/packages-dev.txt
+
+# A faster OpenSSL than the system's, if it can be had.
+openssl:
+	@test -f build/lib/headwater/libssl.so.3 || packaging/fetch-openssl build \
+	  || echo "The programs will use the system's OpenSSL, which may be slower."
 
 # Points at the sources. Installing the wheel would compile the C++ a second time.
 .venv/bin/headwater-lab: | packages
