@@ -38,6 +38,7 @@ class StripeService final : public SiteConnection::Owner {
   // Takes connections from now on. A head in this process gets them all.
   void Serve(SiteConnection::Owner* head = nullptr) {
     port_.Start(head != nullptr ? *head : *this);
+    if (head != nullptr) port_.Grow(2);  // So that offers and heartbeats needn't wait for a chunk.
   }
   void Stop();
 

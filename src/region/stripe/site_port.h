@@ -23,12 +23,13 @@ class SitePort {
 
   // Adds threads for a stripe of this size, up to one for each core. Any thread may call it.
   void Fit(std::uint64_t values);
+  // The same, until it has so many.
+  void Grow(std::size_t threads);
 
   [[nodiscard]] std::uint16_t number() const { return listener_->port(); }
   [[nodiscard]] BufferPool& pool() { return pool_; }
 
  private:
-  void Grow(std::size_t threads);
   void Accept(std::shared_ptr<Channel> channel);
 
   Duration silence_;
