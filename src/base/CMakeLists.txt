@@ -1,1 +1,1 @@
-headwater_library(base LINK hw_proto spdlog::spdlog Threads::Threads)
+headwater_library(base LINK hw_proto spdlog::spdlog Threads::Threads xxhash)

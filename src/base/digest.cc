@@ -5,8 +5,11 @@
 #include <bit>
 #include <random>
 
-#define XXH_INLINE_ALL
+#define XXH_STATIC_LINKING_ONLY
 #include <xxhash.h>
+#if defined(__x86_64__) && __has_include(<xxh_x86dispatch.h>)
+#include <xxh_x86dispatch.h>  // The same digests, with the processor's widest vectors.
+#endif
 
 namespace headwater {
 
