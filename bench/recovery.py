@@ -27,6 +27,7 @@ from headwater_lab.records.record import Update
 from headwater_lab.scenarios.scenario import Site
 from measuring import Bench, Document, Record, halvard_shape, main, only
 
+VALUES = 10_000_000
 AFTER_S = 75
 GOALS = {"no_rounds": 7, "counts": 15, "in_full": 25, "lost": 6, "versions_lost": 3}
 LAN_OVER_WAN = 40
@@ -36,8 +37,8 @@ CHURN_STRIPES = 6
 LEAST_GOODPUT = 0.9
 
 
-def _hubs(duration_s: float, values: int, regions: int, sites: int, stripes: int) -> Document:
-    scenario = halvard_shape(duration_s, values, regions, sites)
+def _hubs(duration_s: float, regions: int, sites: int, stripes: int) -> Document:
+    scenario = halvard_shape(duration_s, VALUES, regions, sites)
     scenario["model"]["snapshots"] = 3
     scenario["hub"]["stripes"] = stripes
     scenario["lan"] = {"rtt_ms": 5, "mbit_s": LAN_OVER_WAN * scenario["wan"]["mbit_s"]}
@@ -47,7 +48,7 @@ def _hubs(duration_s: float, values: int, regions: int, sites: int, stripes: int
 
 
 def _strike(bench: Bench, name: str, machine: str, fault: Document, at_s: int = 45) -> None:
-    scenario = _hubs(at_s + AFTER_S, values=10_000_000, regions=3, sites=3, stripes=4)
+    scenario = _hubs(at_s + AFTER_S, regions=3, sites=3, stripes=4)
     scenario["event"] = [fault | {"at_s": at_s, "target": [machine]}]
     figures = _figures(bench.run({name: scenario})[name].record)
     shown = (f"{key} {value:.1f}" for key, value in figures.items() if key != "led")
@@ -97,7 +98,7 @@ def lose_leader(bench: Bench) -> None:
 
 def churn(bench: Bench) -> None:
     """All 42 machines of 6 regions are killed, rebooted or emptied in turn, in 5 minutes."""
-    scenario = _hubs(CHURN_S + 50, values=2_000_000, regions=6, sites=1, stripes=CHURN_STRIPES)
+    scenario = _hubs(CHURN_S + 50, regions=6, sites=1, stripes=CHURN_STRIPES)
     draw = random.Random(1)
     places = [f"stripe:{{}}/{stripe}" for stripe in range(CHURN_STRIPES)] + ["spare:{}/0"]
     turns = [

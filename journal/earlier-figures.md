@@ -658,5 +658,5 @@ that it named, the validation loss was within 0.7% of an unbroken run's at 600, 
 
 ```sh
 export PYTHONPATH=python:lab:tests/python:examples/gpt
-python bench/client/recovery.py; python bench/client/recovery.py --broken-s 0
+python bench/client/restoring.py; python bench/client/restoring.py --broken-s 0
 ```

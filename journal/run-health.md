@@ -59,7 +59,7 @@ The last row is the price: that run was only slowed, and still got a warning and
 
 ## A broken run, restored
 
-`bench/client/recovery.py`: the example's GPT on 2 regions of 2 sites, with the default settings. From step 400 every site had a
+`bench/client/restoring.py`: the example's GPT on 2 regions of 2 sites, with the default settings. From step 400 every site had a
 rate of 0.3, where the peak is 0.004, for 60 s. The loop cleared its optimizer at the restore, and took its schedule back by `undone_steps`.
 
 The alert's metric appeared after 1.2 s and named version 192. The break began at version 202. After the minute the export's

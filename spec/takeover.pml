@@ -209,11 +209,23 @@ init {
             any = head[h].stage == voting && head[h].tenure >= head[h].tenures[h % N];
             begin_round(h, announcing);
             head[h].vouched = any;
+#elif defined(COPY_VOTES)
+            /* Rule: however warm its copy is, a spare recovers as an empty disk does. */
+            begin_round(h, voting); check();
 #else
             begin_round(h, announcing);
 #endif
             skip
           }
+#ifdef COPY_RECORD
+       /* Rule: a spare's copy has chosen entries and payloads, and never the acceptor's record. */
+       :: head[h].stage == stopped && head[(h + N) % HEADS].stage == voting ->
+          d_step {
+            other = (h + N) % HEADS;
+            head[h].blank = false; head[h].voted = head[other].voted;
+            head[h].tenure = head[other].tenure; head[h].tenures[h % N] = head[other].tenure
+          }
+#endif
        :: words < WORDS && (head[h].stage == announcing || head[h].stage == claiming) &&
           !head[h].blank && head[h].tenure >= MAX(head[h].tenures[h % N], voted_under[h % N]) &&
           !head[h].vouched && !head[(h + N) % HEADS].vouched ->

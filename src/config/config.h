@@ -104,7 +104,7 @@ struct ClusterConfig {
   std::uint32_t history = 10;           // How many older versions are kept, pins apart.
   std::uint32_t stripes = 1;            // K.
   // How long a stripe may have no live machine before a spare takes it.
-  Duration takeover = std::chrono::seconds(5);
+  Duration takeover = std::chrono::seconds(2);
 
   [[nodiscard]] std::vector<RegionId> replicas() const {
     std::vector<RegionId> out;

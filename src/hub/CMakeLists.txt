@@ -1,2 +1,2 @@
 add_subdirectory(admin)
-headwater_library(hub FOLDERS life machines LINK hw_head hw_region hw_mesh hw_store hw_admin)
+headwater_library(hub FOLDERS copies life machines LINK hw_head hw_region hw_mesh hw_store hw_admin)

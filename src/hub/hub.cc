@@ -4,16 +4,18 @@
 #include <spdlog/spdlog.h>
 
 #include <mutex>
+#include <shared_mutex>
 #include <thread>
 #include <variant>
 
 #include "base/try.h"
 #include "hub/background_log.h"
+#include "hub/copies/keeper.h"
+#include "hub/copies/lender.h"
 #include "hub/drain_mark.h"
 #include "hub/life/life_cycle.h"
 #include "hub/lobby.h"
 #include "hub/machine_status.h"
-#include "hub/machines/loans.h"
 #include "hub/running_head.h"
 #include "hub/running_worker.h"
 #include "hub/spare_port.h"
@@ -72,8 +74,12 @@ class Machine final : public Hub {
                        {[this] { return status(); }, std::bind_front(&Machine::Tell, this)});
     HW_TRY(monitor);
     monitor_ = *std::move(monitor);
+    if (options_.has_spares()) {
+      keeper_ = std::make_unique<Keeper>(disk_, *peers_);
+      lender_ = std::jthread(Lend, std::cref(options_), std::ref(*peers_),
+                             NewsSource(std::bind_front(&Machine::News, this)));
+    }
     thread_ = std::thread([this] { Run(); });
-    if (options_.has_spares()) lender_ = std::jthread(Lend, std::cref(options_), std::ref(*peers_));
     if (Replaceable(options_)) disk_watch_ = std::thread([this] { WatchDisk(); });
     return {};
   }
@@ -104,6 +110,15 @@ class Machine final : public Hub {
   void Tell(RegionId to, std::string message) {
     const std::scoped_lock lock(mutex_);
     if (host_ != nullptr) host_->mesh().Send(to, std::move(message));
+  }
+
+  std::optional<CopyNews> News(StripeId stripe, LedgerIndex first_entry) {
+    std::unique_lock lock(mutex_);
+    StripeHost* const host = host_.get();
+    if (host == nullptr) return std::nullopt;
+    const std::shared_lock asking(askers_);
+    lock.unlock();
+    return host->News(stripe, first_entry);
   }
 
   // The effects run without the lock, so that status() and Leave() never wait for the disk.
@@ -144,7 +159,10 @@ class Machine final : public Hub {
   // On a thread of its own, since any other may hang on the disk.
   void WatchDisk() {
     for (; !Over(); std::this_thread::sleep_for(kPoll)) {
-      if (peers_->ShouldGiveUp(files_->trouble_since(Clock::now()))) Handle(&LifeCycle::OnDiskLost);
+      const bool holds = peers_->stint().value_or(Stint()).claim.has_value();
+      std::optional<Instant> trouble = files_->trouble_since(Clock::now());
+      if (!holds && !trouble) trouble = keeper_->trouble_since(Clock::now());
+      if (peers_->ShouldGiveUp(trouble)) Handle(&LifeCycle::OnDiskLost);
     }
   }
 
@@ -161,6 +179,7 @@ class Machine final : public Hub {
   std::optional<Ending> Watch(StripeHost& host) {
     const MeshReport mesh = host.mesh().report();
     peers_->OnWan(mesh.isolated);
+    peers_->OnOtherVoters(options_.CouldRecoverWith(mesh.voters));
     const std::optional<Ending> ending = host.Poll();
     return !ending && mesh.twin ? Ending{kTwin, Ending::Next::kExit} : ending;
   }
@@ -171,6 +190,7 @@ class Machine final : public Hub {
       gathering.lobby = std::make_unique<Lobby>(assignment);
       HW_TRY(gathering.lobby->Open());
     }
+    if (keeper_) keeper_->HandOver(assignment.stripe);
     auto store = disk_.OpenStore(assignment.stripe);
     HW_TRY(store);
     gathering.own.store = *std::move(store);
@@ -226,8 +246,11 @@ class Machine final : public Hub {
   std::unique_ptr<StripeHost> TakeHost() {
     peers_->OnWan(false);
     peers_->OnWork(false);
-    const std::scoped_lock lock(mutex_);
-    return std::move(host_);
+    std::unique_lock lock(mutex_);
+    std::unique_ptr<StripeHost> host = std::move(host_);
+    lock.unlock();
+    const std::scoped_lock unasked(askers_);
+    return host;
   }
 
   void Do(LifeCycle::Regather /*regather*/) {
@@ -289,6 +312,7 @@ class Machine final : public Hub {
   const std::unique_ptr<WatchedFiles> files_;
   MachineDisk disk_;
   const std::unique_ptr<Peers> peers_;
+  std::unique_ptr<Keeper> keeper_;  // In a region with spares.
   std::unique_ptr<Monitor> monitor_;
   std::optional<Gathering> gathering_;
   std::unique_ptr<SparePort> spare_port_;
@@ -302,6 +326,8 @@ class Machine final : public Hub {
                    .takeover = options_.config.takeover,
                    .disk = options_.data_dir.string()}};
   std::unique_ptr<StripeHost> host_;  // Only `thread_` changes it, and may read it with no lock.
+  std::shared_mutex
+      askers_;  // Keeps the host alive for calls that wait, and so can't hold `mutex_`.
 
   std::atomic<bool> stopping_ = false;
   std::thread thread_;

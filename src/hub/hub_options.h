@@ -1,6 +1,7 @@
 // What one process of a hub is started with.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -39,6 +40,13 @@ struct HubOptions {
   }
   [[nodiscard]] std::string site_listen() const {
     return machines()[machine].site_listen.value_or(machines()[machine].site_address);
+  }
+  // Whether a head that has yet to recover could, if these other regions vote.
+  [[nodiscard]] bool CouldRecoverWith(const std::vector<RegionId>& voters) const {
+    const std::vector<RegionId> replicas = config.replicas();
+    const auto is_replica = [&](RegionId id) { return std::ranges::count(replicas, id) > 0; };
+    return !is_replica(self) ||
+           std::cmp_greater(std::ranges::count_if(voters, is_replica), replicas.size() / 2);
   }
   [[nodiscard]] bool has_spares() const { return machines().size() > config.stripes; }
 };

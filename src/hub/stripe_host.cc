@@ -4,7 +4,8 @@
 
 #include "base/try.h"
 #include "global/head/bulk_message.h"
-#include "hub/machines/loans.h"
+#include "hub/copies/borrower.h"
+#include "hub/copies/loan.h"
 
 namespace headwater {
 namespace {
@@ -174,28 +175,28 @@ void StripeHost::Run() {
 }
 
 void StripeHost::StartBorrowing() {
-  if (assignment_.options.has_spares())
-    borrower_ = std::jthread(std::bind_front(&StripeHost::BorrowHistory, this));
+  if (!assignment_.options.has_spares()) return;
+  const OnStripe on_stripe = [this](const std::function<void(Stripe&)>& call) {
+    const auto run = [this, call]() -> Status {
+      if (!stripe_) return Error{ErrorCode::kUnavailable, "its shift is over"};
+      call(*stripe_);
+      return {};
+    };
+    return Ask(run).ok();
+  };
+  borrower_ = std::jthread(Borrow, assignment_.stripe, on_stripe, std::ref(assignment_.peers));
 }
 
-void StripeHost::BorrowHistory(const std::stop_token& stop) {
-  using Gaps = std::vector<Stripe::Gap>;
-  const auto gaps = [this] {
-    const Result<Gaps> found = Ask([this]() -> Result<Gaps> { return stripe_->Gaps(); });
-    return found.ok() ? *found : Gaps();
-  };
-  const auto link_before = [this](std::uint64_t end) {
-    using Link = std::optional<Stripe::Link>;
-    const Result<Link> found =
-        Ask([=, this]() -> Result<Link> { return stripe_->LinkBefore(end); });
-    return found.ok() ? *found : Link();
-  };
-  const auto take = [this](const PayloadId& id, std::uint32_t shard, const Blob& bytes) {
-    const Result<bool> taken =
-        Ask([=, this]() -> Result<bool> { return stripe_->Fill(id, shard, bytes); });
-    return taken.ok() && *taken;
-  };
-  Borrow(stop, {assignment_.stripe, gaps, link_before, take}, assignment_.peers);
+// The entries come first, so that the list has every version that they name.
+std::optional<CopyNews> StripeHost::News(StripeId stripe, LedgerIndex first_entry) {
+  if (stripe != assignment_.stripe) return std::nullopt;
+  Result<std::vector<std::string>> manifests = std::vector<std::string>();
+  if (head_view_ != nullptr) manifests = head_view_->Manifests(first_entry, Loan::kEntriesAtOnce);
+  const auto list = Ask([this]() -> Result<std::optional<CopyList>> {
+    return stripe_ ? stripe_->ListForCopy() : std::nullopt;
+  });
+  if (!manifests.ok() || !list.ok() || !*list) return std::nullopt;
+  return CopyNews{list->value(), *std::move(manifests)};
 }
 
 void StripeHost::Stop() {

@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "global/stripe/stripe.h"
 #include "hub/admin/reader_service.h"
+#include "hub/copies/lender.h"
 #include "hub/life/ending.h"
 #include "hub/machines/assignment.h"
 #include "hub/stop_limit.h"
@@ -42,6 +43,9 @@ class StripeHost : private Jobs, private StripeView {
 
   // Stops it. It can then only be destroyed.
   virtual Belongings Surrender();
+
+  // As NewsSource. It waits for the control thread, unless that has stalled.
+  std::optional<CopyNews> News(StripeId stripe, LedgerIndex first_entry);
 
  protected:
   // `head` is null at a worker.
@@ -126,7 +130,6 @@ class StripeHost : private Jobs, private StripeView {
   void StopJobs();
   Status DoRenew();
   [[nodiscard]] Result<GivenStart> ReadFirstWeights() const;
-  void BorrowHistory(const std::stop_token& stop);
   void TickAll();
   void Tick();
   void FollowConfig();

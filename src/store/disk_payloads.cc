@@ -134,6 +134,17 @@ Status DiskPayloads::Clear() {
   return files_.SyncFolder(folder_);
 }
 
+Status DiskPayloads::MoveSealed(const Path& folder) {
+  const auto names = files_.List(folder);
+  HW_TRY(names);
+  for (const StoredPayload& payload : List()) {
+    const Path path = PathOf(payload.id.name, true);
+    if (payload.sealed && std::ranges::count(*names, path.filename().string()) == 0)
+      HW_TRY(files_.Rename(path, folder / path.filename()));
+  }
+  return files_.SyncFolder(folder);
+}
+
 void DiskPayloads::ClearAside() {
   if (access_ == Access::kReadWrite) std::ignore = RemoveAll({kAside});
 }

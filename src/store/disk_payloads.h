@@ -37,6 +37,8 @@ class DiskPayloads final : public PayloadStore {
   Status LoadSealed(const Digest& name) { return LoadFile(PathOf(name, true), false); }
   // Deletes every payload, in place of Load.
   Status Clear();
+  // Moves to another such folder the sealed payloads that it lacks. Call nothing afterwards.
+  Status MoveSealed(const Path& folder);
   // What Load found wrong in sealed payloads.
   [[nodiscard]] const std::vector<std::string>& damage() const { return damage_; }
 

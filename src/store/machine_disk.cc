@@ -30,7 +30,16 @@ struct ClaimRecord {
 
 std::string StripeFolderName(StripeId stripe) { return fmt::format("stripe-{}", stripe); }
 
-Path StoreFolder(const Path& data_dir, MachineId machine, StripeId stripe) {
+Path CopyIn(const Path& data_dir, StripeId stripe) {
+  return data_dir / fmt::format("copy-{}", stripe);
+}
+
+std::unique_ptr<DiskPayloads> PayloadsToRead(const Path& folder) {
+  return std::make_unique<DiskPayloads>(FileSystem::Real(), folder / kPayloadFolder, Digest(),
+                                        DiskPayloads::Access::kReadOnly);
+}
+
+Path StoreIn(const Path& data_dir, MachineId machine, StripeId stripe) {
   return HomeOf(stripe) == machine ? data_dir : data_dir / StripeFolderName(stripe);
 }
 
@@ -98,12 +107,27 @@ Result<std::vector<FoundStore>> InspectMachine(const Path& data_dir, FileSystem&
   return stores;
 }
 
-std::unique_ptr<PayloadStore> InspectPayload(const Path& data_dir, MachineId machine,
-                                             StripeId stripe, const Digest& name) {
-  auto payloads = std::make_unique<DiskPayloads>(
-      FileSystem::Real(), StoreFolder(data_dir, machine, stripe) / kPayloadFolder, Digest(),
-      DiskPayloads::Access::kReadOnly);
-  std::ignore = payloads->LoadSealed(name);
+StripeFiles::StripeFiles(const Path& data_dir, MachineId machine, StripeId stripe)
+    : folders_{StoreIn(data_dir, machine, stripe), CopyIn(data_dir, stripe)} {}
+
+std::vector<StoredPayload> StripeFiles::List() const {
+  std::vector<StoredPayload> found;
+  for (const Path& folder : folders_) {
+    const std::unique_ptr<DiskPayloads> payloads = PayloadsToRead(folder);
+    std::ignore = payloads->Load(/*only_marked=*/false);
+    std::ranges::move(payloads->List(), std::back_inserter(found));
+  }
+  return found;
+}
+
+std::unique_ptr<PayloadStore> StripeFiles::Open(const Digest& name) const {
+  std::unique_ptr<DiskPayloads> payloads;
+  for (const Path& folder : folders_) {
+    payloads = PayloadsToRead(folder);
+    std::ignore = payloads->LoadSealed(name);
+    const std::vector<StoredPayload> found = payloads->List();
+    if (!found.empty() && found.front().sealed) break;
+  }
   return payloads;
 }
 
@@ -153,9 +177,19 @@ Status MachineDisk::Record(const std::optional<Claim>& claim, std::uint64_t star
 }
 
 Result<std::unique_ptr<Store>> MachineDisk::OpenStore(StripeId stripe) {
+  return Store::Open(StoreFolder(stripe), runtime_dir_, OwnerOf(stripe), *files_);
+}
+
+DiskOwner MachineDisk::OwnerOf(StripeId stripe) const {
   DiskOwner owner = owner_;
   owner.stripe = stripe;
-  return Store::Open(StoreFolder(data_dir_, owner_.stripe, stripe), runtime_dir_, owner, *files_);
+  return owner;
 }
+
+Path MachineDisk::StoreFolder(StripeId stripe) const {
+  return StoreIn(data_dir_, owner_.stripe, stripe);
+}
+
+Path MachineDisk::CopyFolder(StripeId stripe) const { return CopyIn(data_dir_, stripe); }
 
 }  // namespace headwater

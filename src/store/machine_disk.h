@@ -1,5 +1,6 @@
 // A machine's data folder: its claim, and a store for each stripe that it has held. Its home stripe
-// lies in the folder itself and any other in a folder below, so taking one deletes nothing.
+// lies in the folder itself and any other in a folder below, so taking one deletes nothing. Its
+// copies of other machines' stripes have folders of their own.
 #pragma once
 
 #include <memory>
@@ -27,10 +28,19 @@ struct FoundStore {
 Result<std::vector<FoundStore>> InspectMachine(const Path& data_dir,
                                                FileSystem& files = FileSystem::Real());
 
-// Holds the good shards of that payload, if the machine has it from when it held the stripe. It
-// takes no lock, and writes nothing.
-std::unique_ptr<PayloadStore> InspectPayload(const Path& data_dir, MachineId machine,
-                                             StripeId stripe, const Digest& name);
+// What a machine has of a stripe, in its store and in its copy. It takes no lock, and writes
+// nothing.
+class StripeFiles {
+ public:
+  StripeFiles(const Path& data_dir, MachineId machine, StripeId stripe);
+
+  [[nodiscard]] std::vector<StoredPayload> List() const;
+  // Holds the good shards of that payload, if the machine has it.
+  [[nodiscard]] std::unique_ptr<PayloadStore> Open(const Digest& name) const;
+
+ private:
+  std::vector<Path> folders_;
+};
 
 // For one thread at a time.
 class MachineDisk {
@@ -52,6 +62,11 @@ class MachineDisk {
   Status Record(const std::optional<Claim>& claim, std::uint64_t start = 0);
 
   Result<std::unique_ptr<Store>> OpenStore(StripeId stripe);
+
+  // These three are for any thread.
+  [[nodiscard]] DiskOwner OwnerOf(StripeId stripe) const;
+  [[nodiscard]] Path StoreFolder(StripeId stripe) const;
+  [[nodiscard]] Path CopyFolder(StripeId stripe) const;
 
  private:
   MachineDisk(FileSystem& files, DiskOwner owner, Path data_dir, Path runtime_dir)

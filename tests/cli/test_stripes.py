@@ -360,13 +360,21 @@ def test_a_head_with_spares_votes_in_a_bare_majority_once_it_is_vouched_for(make
     cluster.advance("north")
 
 
+def delete_copies(cluster, stripe):
+    for number in range(cluster.stripes + cluster.spares):
+        shutil.rmtree(cluster.disk(number) / f"copy-{stripe}", ignore_errors=True)
+
+
 @pytest.mark.parametrize("every", [4, 10000], ids=["from a checkpoint", "from version 0"])
 def test_a_spare_takes_the_only_copy_of_a_stripe_from_the_machine_that_returns(make, every):
     cluster = make(2, 1, regions=["north"])
     cluster.edit("checkpoint_every = 10000", f"checkpoint_every = {every}")
     cluster.train()
     eventually(lambda: cluster.status()["version"] > 12)
+    cluster.signal(2, signal.SIGSTOP)
     cluster.signal(1, signal.SIGKILL)
+    delete_copies(cluster, 1)
+    cluster.signal(2, signal.SIGCONT)
     cluster.logs(0, "resumed rounds")
     cluster.serve("north", 1)
     cluster.advances()
@@ -379,6 +387,7 @@ def stop_where_no_spare_can_fetch(cluster, stripe):
     cluster.signal(cluster.stripes, signal.SIGSTOP)
     cluster.signal(stripe, signal.SIGTERM)
     assert cluster.process(stripe).wait(120) == 0
+    delete_copies(cluster, stripe)
     cut_north_off(cluster)
     cluster.signal(cluster.stripes, signal.SIGCONT)
 

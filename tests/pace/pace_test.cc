@@ -127,9 +127,8 @@ TEST(Pace, AReplicaWithSparesThatRestartsOnHalfALinkSoonHasWorkApplied) {
   EXPECT_GT(AppliedOnAThinLinkAfter(&PacedRun::Restart), 0);
 }
 
-TEST(Pace, KnownBugASpareThatTakesOverAReplicaOnHalfALinkSoonHasWorkApplied) {
-  const std::size_t applied = AppliedOnAThinLinkAfter(&PacedRun::TakeOver);
-  KnownBug([&] { EXPECT_GT(applied, 0); });
+TEST(Pace, ASpareThatTakesOverAReplicaOnHalfALinkSoonHasWorkApplied) {
+  EXPECT_GT(AppliedOnAThinLinkAfter(&PacedRun::TakeOver), 0);
 }
 
 TEST(Pace, AHubThatHasCaughtUpWithAnIdleRunGivesUpItsSketch) {

@@ -105,7 +105,9 @@ void PacedRun::Reboot(RegionId region, double after_s) {
 void PacedRun::TakeOver(RegionId region, double after_s) {
   Restart(region, after_s);
   world_.machine(region).head = 1;
-  world_.machine(region).disk = {.journal = {.trust = DiskTrust::kNone}};
+  Disk spare{.journal = {.trust = DiskTrust::kNone}};
+  spare.TakeCopy(0, world_.machine(region).disk, /*lag=*/1);
+  world_.machine(region).disk = std::move(spare);
 }
 
 void PacedRun::EditModel(RegionId region, const std::function<void(std::span<float>)>& edit) {

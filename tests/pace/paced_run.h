@@ -45,7 +45,7 @@ class PacedRun {
     world_.After(FromSeconds(after_s), call);
   }
   void Reboot(RegionId region, double after_s);
-  // Requires spares. One takes the hub's place, with an empty disk.
+  // Requires spares. One takes the hub's place, with a copy that is one version behind.
   void TakeOver(RegionId region, double after_s);
   // Calls `edit` on each tile of the model that its sites train from.
   void EditModel(RegionId region, const std::function<void(std::span<float>)>& edit);

@@ -11,6 +11,10 @@ add_test(NAME sim.spares.agreement
          COMMAND headwater-sim --kind agreement --spares --seeds 1..3000 --jobs 2)
 add_test(NAME sim.spares.vouching
          COMMAND headwater-sim --kind agreement --spares --vouching --seeds 1..4000 --jobs 2)
+add_test(NAME sim.copies.vouching
+         COMMAND headwater-sim --kind agreement --spares --copies --vouching --seeds 1..2000 --jobs 2)
+add_test(NAME sim.copies.stripes
+         COMMAND headwater-sim --kind stripes --spares --copies --seeds 1..100 --jobs 2)
 add_test(NAME sim.spares.hubs COMMAND headwater-sim --kind hubs --spares --seeds 1..300 --jobs 2)
 add_test(NAME sim.spares.stripes
          COMMAND headwater-sim --kind stripes --spares --seeds 1..200 --jobs 2)
@@ -23,5 +27,6 @@ add_test(NAME sim.uneven COMMAND headwater-sim --kind hubs --uneven --seeds 1..6
 add_test(NAME sim.placement COMMAND headwater-sim --kind placement --seeds 1..300 --jobs 2)
 add_test(NAME sim.life COMMAND headwater-sim --kind life --seeds 1..2000 --jobs 2)
 set_tests_properties(sim.life sim.placement sim.uneven sim.sites sim.rot.hubs sim.rot.stripes sim.agreement sim.hubs sim.stripes sim.spares.agreement sim.spares.hubs
+                     sim.copies.vouching sim.copies.stripes
                      sim.data sim.spares.data sim.spares.stripes sim.spares.sites sim.spares.vouching PROPERTIES PROCESSORS 2 TIMEOUT 1200)
 add_subdirectory(checks)

@@ -55,6 +55,20 @@ void Disk::Replace(StripeId stripe, const Disk& other) {
   stripes.at(stripe) = other.stripes.at(stripe);
 }
 
+void Disk::TakeCopy(StripeId stripe, const Disk& holder, std::uint64_t lag) {
+  std::uint64_t newest = 0;
+  for (const auto& [name, payload] : holder.stripes.at(stripe)) {
+    if (payload.sealed) newest = std::max(newest, payload.id.version);
+  }
+  for (const auto& [name, payload] : holder.stripes.at(stripe)) {
+    if (payload.sealed && payload.id.version + lag <= newest && !HoldsSealed(name, stripe))
+      stripes.at(stripe)[name] = payload;
+  }
+  const std::vector<std::string>& entries = holder.journal.manifests;
+  if (stripe == 0 && entries.size() > journal.manifests.size() + lag)
+    journal.manifests.assign(entries.begin(), entries.end() - static_cast<std::ptrdiff_t>(lag));
+}
+
 proto::AcceptorRecord Disk::Record() const {
   proto::AcceptorRecord record;
   record.ParseFromString(journal.acceptor);

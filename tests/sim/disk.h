@@ -47,6 +47,9 @@ struct Disk {
   void LosePower(StripeId stripe);
   // The journal is with stripe 0.
   void Replace(StripeId stripe, const Disk& other);
+  // As a spare does that starts from its copy. That lacks the holder's last `lag` entries and
+  // versions.
+  void TakeCopy(StripeId stripe, const Disk& holder, std::uint64_t lag);
   [[nodiscard]] proto::AcceptorRecord Record() const;
   [[nodiscard]] bool Flipped() const;
   [[nodiscard]] bool HoldsSealed(const Digest& name, StripeId stripe = 0) const;

@@ -34,6 +34,7 @@ struct Options {
   bool rot = false;
   bool uneven = false;
   bool vouching = false;
+  bool copies = false;
   bool trace = false;
 };
 
@@ -69,7 +70,7 @@ void RunSeed(ClusterMaker make, std::uint64_t seed, const Options& options) {
   const bool has_sites = options.kind == "sites" || options.kind == "data";
   World world(seed,
               {options.kind == "stripes" || (has_sites && seed % 3 == 0), options.spares,
-               options.rot, options.uneven, options.vouching},
+               options.rot, options.uneven, options.vouching, options.copies},
               options.trace);
   if (make == nullptr) return options.kind == "life" ? RunLife(world) : RunPlacement(world);
   const std::unique_ptr<Cluster> cluster = make(world);
@@ -119,8 +120,8 @@ int Run(const Options& options, ClusterMaker make) {
       const std::uint64_t seed = options.first + index;
       replay = "headwater-sim --kind " + options.kind + (options.spares ? " --spares" : "") +
                (options.rot ? " --rot" : "") + (options.uneven ? " --uneven" : "") +
-               (options.vouching ? " --vouching" : "") + " --seeds " + std::to_string(seed) +
-               " --trace\n";
+               (options.vouching ? " --vouching" : "") + (options.copies ? " --copies" : "") +
+               " --seeds " + std::to_string(seed) + " --trace\n";
       try {
         RunSeed(make, seed, options);
       } catch (const Violation& violation) {
@@ -173,6 +174,8 @@ int Main(int argc, char** argv) {
   CLI::Option* spares = app.add_flag("--spares", options.spares,
                                      "Let spares take over, even from machines that run on");
   app.add_flag("--vouching", options.vouching, "Vouch for heads in the middle of takeovers")
+      ->needs(spares);
+  app.add_flag("--copies", options.copies, "Let spares start from copies that may trail")
       ->needs(spares);
   app.add_flag("--rot", options.rot,
                "Damage every replica's disk at once, but no record's last good copy");

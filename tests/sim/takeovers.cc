@@ -79,6 +79,10 @@ std::optional<HostId> Nemesis::CallSpare(RegionId region) {
   if (world_.sound_disks()) replaced = whole_hubs_move_ ? std::nullopt : std::optional(0);
   world_.Trace(spare, "== replaces " + (replaced ? "stripe " + std::to_string(*replaced) : "all") +
                           " of " + std::to_string(old));
+  if (world_.copies() && random_.Chance(0.8)) {
+    world_.machine(spare).disk.TakeCopy(replaced.value_or(0), world_.machine(old).disk,
+                                        random_.OneOf({0, 0, 1, 5}));
+  }
   MoveHub(spare, replaced);
   return spare;
 }

@@ -46,6 +46,7 @@ World::World(std::uint64_t seed, Shape shape, bool trace)
       sound_disks_(shape.spares && random_.Chance(0.5)),
       rot_(shape.rot),
       vouching_(shape.vouching),
+      copies_(shape.copies),
       quorum_(DrawReplicas(random_, regions_.size(), shape.replicas)),
       links_(machines_.size() * machines_.size()),
       now_(kEpoch) {

@@ -90,6 +90,7 @@ struct Shape {
   bool rot = false;       // Any number of disks may be damaged, while each record has a good copy.
   bool uneven = false;    // Up to 32 regions, whose links and rounds are far apart.
   bool vouching = false;  // With spares: an operator vouches for heads in the middle of takeovers.
+  bool copies = false;    // With spares: most of them start from a copy of the stripe.
   std::size_t regions = 0;   // Drawn if zero.
   std::size_t replicas = 0;  // The first regions. Drawn if zero.
 };
@@ -127,6 +128,7 @@ class World {
   [[nodiscard]] bool spares() const { return hosts() > regions(); }
   // Whether no disk is ever lost or damaged. Then any number of takeovers may be under way.
   [[nodiscard]] bool sound_disks() const { return sound_disks_; }
+  [[nodiscard]] bool copies() const { return copies_; }
   [[nodiscard]] bool vouching() const { return vouching_; }
   // Of the ledger. They are short, so that hubs start from snapshots and skip to them.
   [[nodiscard]] std::uint64_t chapter_entries() const { return chapter_entries_; }
@@ -190,6 +192,7 @@ class World {
   bool sound_disks_;
   bool rot_;
   bool vouching_;
+  bool copies_;
   paxos::Quorum quorum_;
   std::vector<Link> links_;
   Weather weather_;

@@ -8,7 +8,7 @@ from headwater_lab.records.spans import Span, merged
 from headwater_lab.scenarios.faults import DOWN, RUNNING
 from headwater_lab.scenarios.scenario import Region, Scenario
 
-DEFAULT_TAKEOVER_S = 5.0
+DEFAULT_TAKEOVER_S = 2.0
 # For the silence to be noticed, and for a spare to start as the stripe.
 TAKEOVER_ROOM_S = 3.0
 

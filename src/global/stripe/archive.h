@@ -81,6 +81,7 @@ class Archive {
   // Whether a write failed so lately, or so many wait, that fetching or checkpointing would be a
   // waste.
   [[nodiscard]] bool failing() const;
+  [[nodiscard]] std::uint64_t queued_bytes() const { return queued_bytes_; }
   [[nodiscard]] proto::Damage damage() const;
   [[nodiscard]] PayloadStore& store() const { return store_; }
 

@@ -40,13 +40,7 @@ bool CatchUp::StillArriving(std::uint64_t version) const {
 
 std::vector<WantedPayload> CatchUp::Wanted(std::uint64_t next_step) {
   const std::uint64_t newest = context_.book.version().value_or(0);
-  if (const std::vector<std::uint64_t> own = chain_.Checkpoints(); !own.empty()) {
-    next_step = std::max(next_step, own.back() + 1);
-  }
-  // Nothing before a restore is needed after it.
-  if (const auto& restores = context_.book.restores(); !restores.empty())
-    next_step = std::max(next_step, *restores.rbegin());
-  while (next_step <= newest && chain_.HoldsStep(next_step)) ++next_step;
+  next_step = chain_.FirstLacking(next_step);
   if (checkpoint_ && checkpoint_->id.version < next_step) checkpoint_.reset();
   if (next_step > newest || StillArriving(next_step)) {
     behind_since_.reset();

@@ -49,6 +49,17 @@ std::uint64_t Chain::FirstStepFor(std::uint64_t version) const {
   return first_step;
 }
 
+std::uint64_t Chain::FirstLacking(std::uint64_t next_step) const {
+  if (const std::vector<std::uint64_t> own = Checkpoints(); !own.empty()) {
+    next_step = std::max(next_step, own.back() + 1);
+  }
+  // Nothing before a restore is needed after it.
+  if (const auto& restores = context_.book.restores(); !restores.empty())
+    next_step = std::max(next_step, *restores.rbegin());
+  while (next_step <= context_.book.version() && HoldsStep(next_step)) ++next_step;
+  return next_step;
+}
+
 bool Chain::Rebuilds(std::uint64_t version) const {
   for (std::uint64_t step = FirstStepFor(version); step <= version; ++step) {
     if (!HoldsStep(step)) return false;

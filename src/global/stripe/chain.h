@@ -17,6 +17,8 @@ class Chain {
   [[nodiscard]] bool HoldsStep(std::uint64_t version) const;
   // The versions of the sealed checkpoints that the ledger knows, oldest first.
   [[nodiscard]] std::vector<std::uint64_t> Checkpoints() const;
+  // The first step that a model which needs `next_step` can't get past with this disk.
+  [[nodiscard]] std::uint64_t FirstLacking(std::uint64_t next_step) const;
   // Whether the disk alone rebuilds `version`.
   [[nodiscard]] bool Rebuilds(std::uint64_t version) const;
   // Adds the names of the payloads that do so, if it does.

@@ -80,6 +80,10 @@ void Fetcher::DropWrongPayloads() {
   for (const auto& [name, each] : wanted_) DropIfWrong(each.payload);
 }
 
+void Fetcher::Verify(const proto::PayloadRef& payload) {
+  unverified_[FromProto(payload.name())].payload = payload;
+}
+
 bool Fetcher::DropIfWrong(const proto::PayloadRef& payload) {
   if (!payload.has_name()) return false;
   const Digest name = FromProto(payload.name());

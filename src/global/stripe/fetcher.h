@@ -19,6 +19,8 @@ class Fetcher {
   void Pursue(const std::vector<WantedPayload>& wanted);
   // Call before anything reads the archive: the ledger has no digest to check a checkpoint by.
   void DropWrongPayloads();
+  // Has that check a payload too that comes from elsewhere.
+  void Verify(const proto::PayloadRef& payload);
   void OnShard(RegionId from, const PayloadId& id, std::uint32_t shard, Blob bytes);
   void OnLack(RegionId from, const proto::LackShards& lack);
 

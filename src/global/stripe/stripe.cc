@@ -7,7 +7,6 @@ namespace headwater {
 namespace {
 
 constexpr std::uint64_t kStepsOnTheWay = 2;  // To a hub that keeps up.
-constexpr std::uint64_t kLinksAtOnce = 256;
 
 // So that the head notices soon if a worker stops.
 constexpr Duration kReportEvery = std::chrono::milliseconds(200);
@@ -180,11 +179,13 @@ bool Stripe::lacks_first_weights() const {
 }
 
 void Stripe::Fetch() {
+  lacks_payloads_ = true;
   if (sketch().needs_the_link()) return fetcher_.Pursue(chain_.Repairs());
   std::vector<WantedPayload> wanted;
   if (const std::optional<std::uint64_t> newest = book_.version()) {
     // Version 0 has no checkpoint to make up for its loss.
-    wanted = catch_up_.Wanted(*newest == 0 ? 0 : applier_.next_step());
+    wanted =
+        catch_up_.Wanted(std::max(*newest == 0 ? 0 : applier_.next_step(), borrowing_.next_step()));
     backlog_.OnWanted(wanted);
   }
   for (const proto::NeededPart& each : course_.needed()) {
@@ -200,60 +201,24 @@ void Stripe::Fetch() {
   std::vector<WantedPayload> repairs = chain_.Repairs();
   std::erase_if(repairs, [&](const WantedPayload& repair) { return Lists(wanted, repair); });
   wanted.insert(wanted.begin(), repairs.begin(), repairs.end());
+  lacks_payloads_ = !wanted.empty();
+  for (WantedPayload& each : wanted) each.later = each.later || borrowing_.Brings(each.id.name);
   fetcher_.Pursue(wanted);
 }
 
-Stripe::Gap Stripe::GapIn(const PayloadId& id) const {
-  const Archive::Entry* entry = archive_.Find(id.name);
-  Gap gap{id};
-  for (std::uint32_t shard = 0; shard < id.shards; ++shard) {
-    if (entry == nullptr || (shard < entry->present.size() && !entry->present[shard]))
-      gap.shards.push_back(shard);
-  }
-  return gap;
+std::optional<std::vector<Gap>> Stripe::Borrow(const std::vector<OfferedPayload>& offers) {
+  std::vector<WantedPayload> others = chain_.Repairs();
+  for (const proto::NeededPart& each : course_.needed())
+    others.push_back({IdOf(each), each.part()});
+  std::ranges::move(chain_.LostHistory(), std::back_inserter(others));
+  return borrowing_.Begin(offers, book_.version() == 0 ? 0 : applier_.next_step(), others);
 }
 
-std::vector<Stripe::Gap> Stripe::Gaps() const {
-  std::vector<Gap> gaps;
-  for (const WantedPayload& lost : chain_.LostHistory()) {
-    Gap gap = GapIn(lost.id);
-    if (!gap.shards.empty() && lost.id.version < applier_.next_step())
-      gaps.push_back(std::move(gap));
-  }
-  return gaps;
-}
-
-std::optional<Stripe::Link> Stripe::LinkBefore(std::uint64_t end) const {
-  const std::optional<std::uint64_t> newest = book_.version();
-  if (!newest || end == 0) return std::nullopt;
-  Link link{std::min(*newest, end - 1)};
-  if (link.version == *newest) {
-    for (const proto::NeededPart& each : course_.needed()) link.steps.push_back(GapIn(IdOf(each)));
-  }
-  if (link.version < applier_.next_step()) {
-    return link.steps.empty() ? std::nullopt : std::optional(link);
-  }
-  // The walk goes on from here when it is next tried.
-  if (!book_.Need(link.version)) {
-    for (std::uint64_t back = std::min(link.version, kLinksAtOnce); back > 0; --back)
-      book_.Need(link.version - back);
-    return std::nullopt;
-  }
-  const Gap step = GapIn(book_.Step(link.version).id);
-  const bool is_whole = link.version == 0 || book_.at(link.version).restores != 0;
-  link.base = is_whole ? step : GapIn(book_.Checkpoint(link.version));
-  if (!is_whole) link.steps.push_back(step);
-  return link;
-}
-
-bool Stripe::Fill(const PayloadId& id, std::uint32_t shard, Blob bytes) {
-  const auto is_it = [&id](const WantedPayload& lost) { return lost.id.name == id.name; };
-  const std::optional<std::uint64_t> newest = book_.version();
-  const bool for_chain = newest && (id.version > *newest || !chain_.Rebuilds(*newest));
-  if (archive_.failing() || (!for_chain && std::ranges::none_of(chain_.LostHistory(), is_it)))
-    return false;
-  archive_.Add(id, shard, std::move(bytes), Archive::Source::kVouched);
-  return true;
+std::optional<CopyList> Stripe::ListForCopy() const {
+  const std::optional<std::uint64_t> applied = applier_.applied();
+  if (!applied || !course_.has_sound_through()) return std::nullopt;
+  return headwater::ListForCopy(book_, archive_, chain_,
+                                std::min(*applied, course_.sound_through()));
 }
 
 void Stripe::Report() {

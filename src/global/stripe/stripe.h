@@ -9,6 +9,7 @@
 
 #include "base/ids.h"
 #include "global/stripe/backlog.h"
+#include "global/stripe/borrowing.h"
 #include "global/stripe/catch_up.h"
 #include "global/stripe/errands.h"
 #include "global/stripe/first_weights.h"
@@ -60,23 +61,12 @@ class Stripe {
   // As Applier::TakeModel.
   std::shared_ptr<KeptModel> TakeModel() { return applier_.TakeModel(); }
 
-  // The shards that it lacks of a payload.
-  struct Gap {
-    PayloadId id;
-    std::vector<std::uint32_t> shards;
-  };
-  // Of the kept versions that it can get only from another disk.
-  [[nodiscard]] std::vector<Gap> Gaps() const;
-  // What it lacks of one version, on the way back from the newest to one that it can rebuild.
-  struct Link {
-    std::uint64_t version = 0;
-    std::optional<Gap> base;  // With this, it needs nothing else up to this version.
-    std::vector<Gap> steps;   // Its own, and at the newest those that a vote needs.
-  };
-  [[nodiscard]] std::optional<Link> LinkBefore(std::uint64_t end) const;
-  // Takes one from a machine of its own region, and checks it as it does what it fetches. Returns
-  // whether it wants more of that version now.
-  bool Fill(const PayloadId& id, std::uint32_t shard, Blob bytes);
+  // Whether it fetches anything, or would if it could.
+  [[nodiscard]] bool lacks_payloads() const { return lacks_payloads_; }
+  // As Borrowing::Begin, so no offers end a loan.
+  std::optional<std::vector<Gap>> Borrow(const std::vector<OfferedPayload>& offers);
+  [[nodiscard]] Borrowing& borrowing() { return borrowing_; }
+  [[nodiscard]] std::optional<CopyList> ListForCopy() const;
 
   [[nodiscard]] const Fetcher& fetcher() const { return fetcher_; }
   [[nodiscard]] const Applier& applier() const { return applier_; }
@@ -91,7 +81,6 @@ class Stripe {
   void Advance();
   void Tidy(std::vector<Digest> needed);
   void Fetch();
-  [[nodiscard]] Gap GapIn(const PayloadId& id) const;
   [[nodiscard]] bool lacks_first_weights() const;
   void Report();
   void Send(proto::StripeReport report);
@@ -104,6 +93,7 @@ class Stripe {
   Chain chain_;
   Fetcher fetcher_;
   CatchUp catch_up_;
+  Borrowing borrowing_{context_, archive_, chain_, fetcher_};
   Scrubber scrubber_{context_, archive_};
   Errands errands_{context_, archive_, chain_};
   Backlog backlog_{context_, archive_};
@@ -115,6 +105,7 @@ class Stripe {
 
   bool awake_ = false;
   Instant report_at_;  // Even with no news.
+  bool lacks_payloads_ = false;
   proto::Course course_;
   std::uint64_t last_cut_ = 0;
   std::uint64_t share_serial_ = 0;

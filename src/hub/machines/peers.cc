@@ -73,6 +73,12 @@ Frame FrameOf(const Stance& stance, std::uint64_t start, const proto::MachineFil
   frame.mutable_stance()->set_cut_off(stance.cut_off);
   if (stance.scouted) frame.mutable_stance()->set_scouted(*stance.scouted);
   frame.mutable_stance()->set_serves(stance.serves);
+  for (StripeId stripe = 0; stripe < kMaxStripes; ++stripe) {
+    if (stance.copies.kept[stripe]) frame.mutable_stance()->add_copies_kept(stripe);
+    if (stance.copies.warm[stripe]) frame.mutable_stance()->add_copies_warm(stripe);
+  }
+  frame.mutable_stance()->set_takes_copies(stance.copies.takes_more);
+  frame.mutable_stance()->set_slow_disk(stance.slow_disk);
   if (stance.shown) {
     frame.mutable_stance()->mutable_shown()->set_entries(stance.shown->entries);
     frame.mutable_stance()->mutable_shown()->set_version(stance.shown->version);
@@ -84,8 +90,21 @@ Frame FrameOf(const Stance& stance, std::uint64_t start, const proto::MachineFil
   return frame;
 }
 
+StripeSet SetOf(const google::protobuf::RepeatedField<std::uint32_t>& stripes) {
+  StripeSet set;
+  for (const std::uint32_t stripe : stripes) {
+    if (stripe < set.size()) set.set(stripe);
+  }
+  return set;
+}
+
 Stance StanceIn(const Frame::Stance& told) {
-  Stance stance{.willing = told.willing(), .cut_off = told.cut_off(), .serves = told.serves()};
+  Stance stance{
+      .willing = told.willing(),
+      .cut_off = told.cut_off(),
+      .serves = told.serves(),
+      .copies = {SetOf(told.copies_kept()), SetOf(told.copies_warm()), told.takes_copies()},
+      .slow_disk = told.slow_disk()};
   if (told.has_shown()) stance.shown = Shown{told.shown().entries(), told.shown().version()};
   if (told.has_scouted()) stance.scouted = told.scouted();
   if (told.has_claim()) stance.claim = Claim{told.claim().stripe(), told.claim().incarnation()};
@@ -168,6 +187,8 @@ void Peers::Tick() {
   const std::optional<Claim> claim = placement_.stance().claim;
   if (claim && own_start_ == 0) own_start_ = newest_start_;
   if (offer_ && (!claim || offer_->link->ended())) DropOffer();
+  for (auto* loans : {&asked_, &lent_})
+    loans->remove_if([](const LoanRequest& loan) { return loan.link->ended().has_value(); });
   Announce();
 
   ticker_.expires_after(kTick);
@@ -238,7 +259,7 @@ std::string Peers::Mismatch(const Frame::Hello& hello) const {
   };
   if (hello.stripes() != config_.stripes)
     return differ("stripes", hello.stripes(), config_.stripes);
-  if (hello.from() >= listed().size() || hello.from() == self_) {
+  if (hello.from() >= listed().size() || (hello.from() == self_ && !hello.has_loan())) {
     return fmt::format("the cluster file of machine {} lists no other machine {}", self_,
                        hello.from());
   }
@@ -261,8 +282,7 @@ void Peers::Greet(const std::shared_ptr<PeerLink>& link, const Frame::Hello& hel
     return Refuse(*link, mismatch + "; give every machine the same file, and restart it");
   }
   if (hello.has_loan()) {
-    const Loan before = std::exchange(loans_[hello.from()], {hello.loan(), link});
-    if (before.link) before.link->End(Dropped());
+    asked_.push_back({hello.from(), hello.loan(), link});
     return;
   }
   if (!hello.has_link()) {
@@ -336,7 +356,7 @@ std::uint64_t Peers::ProcessOf(MachineId machine) const {
 std::vector<MachineId> Peers::lenders() const {
   const std::scoped_lock lock(mutex_);
   std::vector<MachineId> lenders;
-  for (const auto& [machine, followed] : followed_) {
+  for (MachineId machine = 0; machine < listed().size(); ++machine) {
     if (placement_.StanceOf(machine)) lenders.push_back(machine);
   }
   return lenders;
@@ -349,17 +369,19 @@ std::shared_ptr<PeerLink> Peers::AskForLoan(MachineId lender, StripeId stripe) {
   return Dial(lender, std::move(hello));
 }
 
-std::optional<Peers::Loan> Peers::TakeLoan() {
+std::optional<Peers::LoanRequest> Peers::TakeLoan() {
   const std::scoped_lock lock(mutex_);
-  if (loans_.empty()) return std::nullopt;
-  lent_ = loans_.begin()->second.link;
-  return std::move(loans_.extract(loans_.begin()).mapped());
+  if (asked_.empty()) return std::nullopt;
+  lent_.splice(lent_.end(), asked_, asked_.begin());
+  return lent_.back();
 }
 
 Lending Peers::lending() const {
   const std::scoped_lock lock(mutex_);
-  const std::shared_ptr<PeerLink> loan = lent_.lock();
-  return placement_.LendingWith(/*loan_open=*/loan && !loan->ended());
+  return placement_.LendingWith(std::ranges::any_of(lent_, [this](const LoanRequest& loan) {
+    const std::optional<Claim> claim = placement_.StanceOf(loan.from).value_or(Stance()).claim;
+    return loan.from != self_ && claim && claim->stripe == loan.stripe;
+  }));
 }
 
 bool Peers::has_offer() const {
@@ -436,6 +458,26 @@ void Peers::OnWan(bool isolated) {
 void Peers::OnWork(bool at_work) {
   const std::scoped_lock lock(mutex_);
   placement_.OnWork(at_work);
+}
+
+void Peers::OnOtherVoters(bool enough) {
+  const std::scoped_lock lock(mutex_);
+  placement_.OnOtherVoters(enough);
+}
+
+void Peers::OnCopies(const CopyReport& report) {
+  const std::scoped_lock lock(mutex_);
+  placement_.OnCopies(report);
+}
+
+CopyOrders Peers::copy_orders() const {
+  const std::scoped_lock lock(mutex_);
+  return placement_.copy_orders();
+}
+
+std::optional<MachineId> Peers::ToCopyFrom(StripeId stripe) const {
+  const std::scoped_lock lock(mutex_);
+  return placement_.ToCopyFrom(stripe);
 }
 
 void Peers::Show(proto::MachineFiles files) {

@@ -48,6 +48,10 @@ class Peers {
   // As in Placement.
   void OnWan(bool isolated);
   void OnWork(bool at_work);
+  void OnOtherVoters(bool enough);
+  void OnCopies(const CopyReport& report);
+  [[nodiscard]] CopyOrders copy_orders() const;
+  [[nodiscard]] std::optional<MachineId> ToCopyFrom(StripeId stripe) const;
 
   // Passes it on to the others, for the head's status.
   void Show(proto::MachineFiles files);
@@ -72,14 +76,16 @@ class Peers {
   };
   std::optional<Offer> TakeOffer();
 
-  // As in hub/machines/loans.h.
-  struct Loan {
+  // As in hub/copies/loan.h.
+  struct LoanRequest {
+    MachineId from = 0;
     StripeId stripe = 0;
     std::shared_ptr<PeerLink> link;
   };
+  // The machines that are heard, this one included.
   [[nodiscard]] std::vector<MachineId> lenders() const;
   std::shared_ptr<PeerLink> AskForLoan(MachineId lender, StripeId stripe);
-  std::optional<Loan> TakeLoan();
+  std::optional<LoanRequest> TakeLoan();
   [[nodiscard]] Lending lending() const;
 
  private:
@@ -139,8 +145,8 @@ class Peers {
   std::map<MachineId, Followed> followed_;
   std::map<MachineId, std::shared_ptr<PeerLink>> followers_;
   std::optional<Offer> offer_;
-  std::map<MachineId, Loan> loans_;  // That wait, by borrower.
-  std::weak_ptr<PeerLink> lent_;     // The loan that was taken last.
+  std::list<LoanRequest> asked_;  // The loans that wait.
+  std::list<LoanRequest> lent_;
   Stance announced_;
   proto::MachineFiles files_;
   Instant announce_at_;

@@ -89,17 +89,41 @@ void Placement::GiveWayIfCutOff() {
   rests_until_ = clock_.now() + kDiskPatience * rules_.takeover;
 }
 
+void Placement::OnCopies(const CopyReport& report) {
+  warm_ = report.warm;
+  copy_orders_.keep &= ~report.failed;
+  if (report.failed.any()) takes_copies_at_ = clock_.now() + kRestFromCopies;
+}
+
+void Placement::Deal() {
+  if (rules_.machines == rules_.stripes || !settled()) return;
+  std::vector<Stance> stances;
+  for (MachineId machine = 0; machine < rules_.machines; ++machine)
+    stances.push_back(StanceOf(machine).value_or(Stance()));
+  copy_orders_ = DealCopies(rules_.self, stances, rules_.stripes);
+  // It starts from that copy.
+  if (claim_ && !at_work_) copy_orders_.drop.reset(claim_->stripe);
+}
+
+std::optional<MachineId> Placement::ToCopyFrom(StripeId stripe) const {
+  return claim_ && claim_->stripe == stripe ? std::nullopt : HolderOf(stripe);
+}
+
 void Placement::Advance(Instant now) {
   const Duration before = clock_.now();
   clock_.Advance(now);
   const bool late = trouble_ && clock_.now() - troubled_at_ >= rules_.takeover;
   overdue_ = std::clamp(overdue_ + (late ? 1 : -1) * (clock_.now() - before), Duration(),
                         kSlowDiskPatience * rules_.takeover);
+  const bool slow = trouble_ && now - *trouble_ >= kSlowCall;
+  slowness_ = std::clamp(slowness_ + (slow ? 1 : -2) * (clock_.now() - before), Duration(),
+                         2 * kSlowerThanSpare);
   settled_ =
       settled_ || clock_.now() >= kListenFirst || std::ranges::all_of(others_, &Other::tried);
   if (superseded_at_ && HearsAll()) superseded_at_.reset();
   if (superseded_at_ && clock_.now() - *superseded_at_ >= kListenFirst) Yield();
   GiveWayIfCutOff();
+  Deal();
   const std::optional<MachineId> head = HolderOf(0);
   if (!isolated_at_ || (head && StanceOf(*head).value().cut_off)) as_linked_at_ = clock_.now();
   if (claim_) vacant_since_[claim_->stripe] = clock_.now();
@@ -157,7 +181,11 @@ Stance Placement::stance() const {
           .cut_off = claim_ && isolated_at_ && clock_.now() - *isolated_at_ >= rules_.takeover / 2,
           .scouted = scouted_,
           .serves = heads && serves_,
-          .shown = knows_shown_ && !heads ? std::optional(shown_) : std::nullopt};
+          .shown = knows_shown_ && !heads ? std::optional(shown_) : std::nullopt,
+          .copies = {.kept = copy_orders_.keep,
+                     .warm = warm_ & copy_orders_.keep,
+                     .takes_more = clock_.now() >= takes_copies_at_},
+          .slow_disk = slowness_ >= kSlowerThanSpare / 10};
 }
 
 std::optional<StripeId> Placement::StripeToScout() const {
@@ -278,7 +306,19 @@ bool Placement::HearsWillingSpare() const {
 bool Placement::ShouldGiveUp() const {
   const bool stuck = trouble_ && clock_.now() - troubled_at_ >= kDiskPatience * rules_.takeover;
   const bool slow = overdue_ >= kSlowDiskPatience * rules_.takeover;
-  return stance().claim && (stuck || slow) && HearsWillingSpare();
+  return stance().claim && (((stuck || slow) && HearsWillingSpare()) ||
+                            (slowness_ >= kSlowerThanSpare && HearsQuickerSpare()));
+}
+
+// A slow head still votes, which its spare couldn't in a bare majority.
+bool Placement::HearsQuickerSpare() const {
+  const StripeId stripe = claim_.value().stripe;
+  if (stripe == 0 && !others_suffice_) return false;
+  for (MachineId machine = 0; machine < rules_.machines; ++machine) {
+    const Stance other = StanceOf(machine).value_or(Stance());
+    if (WouldTake(machine, stripe) && other.copies.warm[stripe] && !other.slow_disk) return true;
+  }
+  return false;
 }
 
 bool Placement::StandsBack() const {
@@ -290,13 +330,14 @@ bool Placement::WouldTake(MachineId machine, StripeId stripe) const {
          (rules_.head_may_move || (machine == 0) == (stripe == 0));
 }
 
-// One that is known to reach the other regions goes before the rest.
+// One that is known to reach the other regions goes before the rest, and then one with a warm copy.
 bool Placement::IsFirstSpare(StripeId stripe) const {
+  const auto turn = [&](MachineId machine) {
+    const Stance stance = StanceOf(machine).value_or(Stance());
+    return std::tuple(!stance.scouted, !stance.copies.warm[stripe], machine);
+  };
   for (MachineId machine = 0; machine < rules_.machines; ++machine) {
-    const Stance other = StanceOf(machine).value_or(Stance());
-    if (WouldTake(machine, stripe) &&
-        std::pair(!other.scouted, machine) < std::pair(!scouted_, rules_.self))
-      return false;
+    if (WouldTake(machine, stripe) && turn(machine) < turn(rules_.self)) return false;
   }
   return WouldTake(rules_.self, stripe);
 }

@@ -7,25 +7,9 @@
 #include <vector>
 
 #include "base/awake_clock.h"
-#include "config/claim.h"
-#include "config/config.h"
-#include "global/head/shown.h"
+#include "hub/machines/copy_deal.h"
 
 namespace headwater {
-
-// What a machine tells the others about itself.
-struct Stance {
-  std::optional<Claim> claim;  // Empty at a spare.
-  bool willing = false;        // A spare that would take a stripe.
-  bool cut_off = false;        // A holder that has had no link to any other region for a while.
-  std::optional<StripeId> scouted;  // A spare reaches this stripe in enough other regions.
-  bool serves = false;              // A head that has all that the region has shown.
-  // What it has shown as the head, beyond a head that it has since heard serve. Empty while it is
-  // the head, and while an earlier process of this machine may have shown more.
-  std::optional<Shown> shown;
-
-  friend bool operator==(const Stance&, const Stance&) = default;
-};
 
 // For each stripe, the best claimant that a machine hears.
 using Holders = std::vector<std::optional<MachineId>>;
@@ -67,6 +51,13 @@ class Placement {
   // A disk is too slow once calls have been overdue for so many times `takeover` longer than not.
   static constexpr int kSlowDiskPatience = 144;
 
+  // It is also too slow once it has spent over two thirds of its time in calls of this length, for
+  // long enough to add up to the second, while a spare's disk keeps a copy with ease.
+  static constexpr Duration kSlowCall = std::chrono::milliseconds(100);
+  static constexpr Duration kSlowerThanSpare = std::chrono::seconds(30);
+  // After a copy has failed, it takes no other for this long.
+  static constexpr Duration kRestFromCopies = std::chrono::minutes(5);
+
   // `claim` is what the machine's disk says.
   Placement(const Rules& rules, std::optional<Claim> claim, Instant now);
 
@@ -80,6 +71,9 @@ class Placement {
   void OnDisk(std::optional<Instant> trouble_since);
   // Whether its stripe is at work, and has no link to any other region.
   void OnWan(bool isolated);
+  // Whether the other regions have the votes that a new head would need to recover.
+  void OnOtherVoters(bool enough) { others_suffice_ = enough; }
+  void OnCopies(const CopyReport& report);
   // Whether its stripe runs, as part of a hub.
   void OnWork(bool at_work) { at_work_ = at_work; }
   // Whether this spare reached the stripe that StripeToScout named.
@@ -99,6 +93,9 @@ class Placement {
   void Withdraw();
 
   [[nodiscard]] Stance stance() const;
+  [[nodiscard]] const CopyOrders& copy_orders() const { return copy_orders_; }
+  // The holder of a stripe, if that is another machine.
+  [[nodiscard]] std::optional<MachineId> ToCopyFrom(StripeId stripe) const;
   // Whether it has listened for long enough to act on its claim.
   [[nodiscard]] bool settled() const { return settled_ && !superseded_at_ && !StandsBack(); }
   // Whether a spare would take its stripe, and whether its disk makes it time to let one.
@@ -117,7 +114,7 @@ class Placement {
   [[nodiscard]] std::uint64_t stint() const { return stint_; }
   // Empty until it is settled.
   [[nodiscard]] std::optional<Stint> SettledStint() const;
-  // `loan_open` says that the last loan of its disk has not ended.
+  // `loan_open` says that another claimant of its stripe has a loan of its disk.
   [[nodiscard]] Lending LendingWith(bool loan_open) const;
   // Whether it would work on that stripe under that head.
   [[nodiscard]] bool TakesOrders(MachineId head, StripeId stripe) const;
@@ -136,6 +133,8 @@ class Placement {
   };
 
   void Yield();
+  void Deal();
+  [[nodiscard]] bool HearsQuickerSpare() const;
   void GiveWayIfCutOff();
   void Become(std::optional<Claim> claim);
   [[nodiscard]] bool HoldsOn() const;
@@ -159,7 +158,12 @@ class Placement {
   Duration unwilling_until_{};
   std::optional<Instant> trouble_;  // Only tells one from the next.
   Duration troubled_at_{};
-  Duration overdue_{};  // The time in troubles past their first `takeover`, less all other time.
+  Duration overdue_{};   // The time in troubles past their first `takeover`, less all other time.
+  Duration slowness_{};  // The time in slow calls, less twice all other time.
+  bool others_suffice_ = false;
+  CopyOrders copy_orders_;
+  StripeSet warm_;
+  Duration takes_copies_at_{};
   std::optional<Duration> isolated_at_;
   Duration unrivalled_at_{};  // When no spare was last known to do better on the WAN.
   Duration as_linked_at_{};   // When its head was last known to do no better there.

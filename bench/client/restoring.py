@@ -1,7 +1,7 @@
 """Breaks every site of a real run for a minute, restores the version that the alert names, and
 trains on. Compare its losses with those of --broken-s 0.
 
-    PYTHONPATH=python:lab:tests/python:examples/gpt python bench/client/recovery.py
+    PYTHONPATH=python:lab:tests/python:examples/gpt python bench/client/restoring.py
 
 Two regions have two sites each, which take their steps in turn in this process.
 """

@@ -1,0 +1,178 @@
+#include "hub/copies/keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/try.h"
+#include "hub/copies/loan.h"
+#include "hub/copies/stripe_copy.h"
+
+namespace headwater {
+namespace {
+
+constexpr Duration kPoll = std::chrono::milliseconds(100);
+
+std::uint64_t FreeBytes(const Path& folder) {
+  std::error_code failed;
+  const std::filesystem::space_info space = std::filesystem::space(folder, failed);
+  if (failed) return 0;
+  // A tmpfs without a limit has no size.
+  if (space.capacity == 0) return UINT64_MAX;
+  return space.available - std::min(space.available, 2 * JournalReserve(space.capacity));
+}
+
+}  // namespace
+
+// One copy, and the thread that follows its stripe from one holder to the next.
+class Keeper::Follower {
+ public:
+  Follower(Keeper& keeper, StripeId stripe)
+      : keeper_(keeper), stripe_(stripe), thread_([this](const std::stop_token& stop) {
+          const Status kept = Keep(stop);
+          if (kept.ok()) return;
+          spdlog::warn("this machine keeps no copy of stripe {} for now, as {}", stripe_,
+                       kept.error().message);
+          failed_ = true;
+        }) {}
+
+  [[nodiscard]] bool warm() const { return warm_ && !failed_; }
+  [[nodiscard]] bool failed() const { return failed_; }
+
+  // Null unless it is warm.
+  std::unique_ptr<StripeCopy> Stop() {
+    thread_ = {};
+    return warm() ? std::move(copy_) : nullptr;
+  }
+
+ private:
+  Status Keep(const std::stop_token& stop) {
+    do {
+      if (copy_) HW_TRY(copy_->LeaveRoom());
+      if (const std::optional<MachineId> holder = keeper_.peers_.ToCopyFrom(stripe_))
+        HW_TRY(Follow(stop, *holder));
+    } while (Rest(stop, kPoll));
+    return {};
+  }
+
+  // Fails only if the copy does.
+  Status Follow(const std::stop_token& stop, MachineId holder) {
+    Loan loan(stop, keeper_.peers_.AskForLoan(holder, stripe_));
+    // The first entry shows whether the run was started over.
+    for (bool first = true; keeper_.peers_.ToCopyFrom(stripe_) == holder;) {
+      proto::Loan question;
+      question.set_want_news(first || stripe_ != 0 ? 1 : copy_->ledger()->size() + 1);
+      loan.Send(std::move(question));
+      const std::optional<proto::Loan> answer = loan.Await();
+      if (!answer) break;
+      const proto::Loan::News& news = answer->news();
+      Result<bool> busy = !news.chain().empty();
+      if (*busy && std::exchange(first, false)) {
+        HW_TRY(Open(news));
+      } else if (*busy) {
+        busy = Take(loan, news);
+        HW_TRY(busy);
+      }
+      if (copy_) HW_TRY(copy_->LeaveRoom());
+      if (!*busy) Rest(stop, kPoll);
+    }
+    return {};
+  }
+
+  Status Open(const proto::Loan::News& news) {
+    const Path folder = keeper_.disk_.CopyFolder(stripe_);
+    const auto open = [&]() -> Status {
+      auto copy = StripeCopy::Open(keeper_.files_, folder, keeper_.disk_.OwnerOf(stripe_),
+                                   std::bind_front(FreeBytes, folder));
+      HW_TRY(copy);
+      copy_ = *std::move(copy);
+      return {};
+    };
+    if ((copy_ || open().ok()) && (stripe_ != 0 || news.manifests().empty() ||
+                                   copy_->ledger()->MayBeginWith(news.manifests(0)))) {
+      return {};
+    }
+    warm_ = false;
+    copy_.reset();
+    std::error_code ignored;
+    std::filesystem::remove_all(folder, ignored);
+    return open();
+  }
+
+  // Says whether there may be more to take at once.
+  Result<bool> Take(Loan& loan, const proto::Loan::News& news) {
+    const CopyList list{FromProto(news.chain()), FromProto(news.history()),
+                        news.checkpoint_bytes()};
+    Status stored;
+    bool took = false;
+    loan.Pull(copy_->Plan(list), [&](const PayloadId& id, std::uint32_t shard, const Bytes& bytes) {
+      stored = copy_->Put(id, shard, bytes);
+      return took = stored.ok();
+    });
+    HW_TRY(stored);
+    const bool more_shards = took && !copy_->Plan(list).empty();
+    if (stripe_ == 0) {
+      HW_TRY(copy_->ledger()->Append(
+          std::vector<std::string>(news.manifests().begin(), news.manifests().end())));
+    }
+    const bool more_entries = std::cmp_equal(news.manifests_size(), Loan::kEntriesAtOnce);
+    if (copy_->has_chain() && !more_entries && !warm_.exchange(true))
+      spdlog::info("its copy of stripe {} is warm", stripe_);
+    return more_shards || more_entries;
+  }
+
+  Keeper& keeper_;
+  const StripeId stripe_;
+  std::unique_ptr<StripeCopy> copy_;  // From the first news on.
+  std::atomic<bool> warm_ = false;
+  std::atomic<bool> failed_ = false;
+  std::jthread thread_;
+};
+
+Keeper::Keeper(const MachineDisk& disk, Peers& peers)
+    : disk_(disk), peers_(peers), thread_(std::bind_front(&Keeper::Run, this)) {}
+
+Keeper::~Keeper() = default;
+
+void Keeper::Run(const std::stop_token& stop) {
+  while (Rest(stop, kPoll)) {
+    const std::scoped_lock lock(mutex_);
+    const CopyOrders orders = peers_.copy_orders();
+    CopyReport report;
+    for (StripeId stripe = 0; stripe < kMaxStripes; ++stripe) {
+      const auto found = followers_.find(stripe);
+      const Follower* follower = found != followers_.end() ? found->second.get() : nullptr;
+      report.failed[stripe] = follower != nullptr && follower->failed();
+      if (report.failed[stripe] || orders.drop[stripe]) {
+        Delete(stripe);
+      } else if (follower != nullptr) {
+        report.warm[stripe] = follower->warm();
+      } else if (orders.keep[stripe]) {
+        followers_[stripe] = std::make_unique<Follower>(*this, stripe);
+        on_disk_.set(stripe);
+      }
+    }
+    peers_.OnCopies(report);
+  }
+}
+
+void Keeper::Delete(StripeId stripe) {
+  followers_.erase(stripe);
+  if (!on_disk_[stripe]) return;
+  on_disk_.reset(stripe);
+  std::error_code ignored;
+  std::filesystem::remove_all(disk_.CopyFolder(stripe), ignored);
+}
+
+// A copy that isn't warm may be from before the run was started over. The stripe borrows from it
+// what the ledger names.
+void Keeper::HandOver(StripeId stripe) {
+  const std::scoped_lock lock(mutex_);
+  const auto follower = followers_.extract(stripe);
+  const std::unique_ptr<StripeCopy> copy = follower ? follower.mapped()->Stop() : nullptr;
+  if (!copy) return;
+  if (const Status moved = copy->MoveInto(disk_.StoreFolder(stripe)); !moved.ok())
+    return spdlog::warn("can't use the copy of stripe {}: {}", stripe, moved.error().message);
+  spdlog::info("it starts from its copy of stripe {}", stripe);
+  Delete(stripe);
+}
+
+}  // namespace headwater

@@ -1,0 +1,39 @@
+// What a machine tells the others of its region about itself.
+#pragma once
+
+#include <bitset>
+#include <optional>
+
+#include "config/claim.h"
+#include "config/config.h"
+#include "global/head/shown.h"
+
+namespace headwater {
+
+using StripeSet = std::bitset<kMaxStripes>;
+
+// The copies that it has of other machines' stripes.
+struct Copies {
+  StripeSet kept;
+  StripeSet warm;  // These have been level with their holders.
+  bool takes_more = false;
+
+  friend bool operator==(const Copies&, const Copies&) = default;
+};
+
+struct Stance {
+  std::optional<Claim> claim;  // Empty at a spare.
+  bool willing = false;        // A spare that would take a stripe.
+  bool cut_off = false;        // A holder that has had no link to any other region for a while.
+  std::optional<StripeId> scouted;  // A spare reaches this stripe in enough other regions.
+  bool serves = false;              // A head that has all that the region has shown.
+  // What it has shown as the head, beyond a head that it has since heard serve. Empty while it is
+  // the head, and while an earlier process of this machine may have shown more.
+  std::optional<Shown> shown;
+  Copies copies;
+  bool slow_disk = false;  // It has lately spent most of its time in slow calls.
+
+  friend bool operator==(const Stance&, const Stance&) = default;
+};
+
+}  // namespace headwater

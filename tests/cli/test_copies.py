@@ -1,0 +1,83 @@
+"""Warm copies of a hub's stripes, as real processes on loopback."""
+
+import shutil
+import signal
+
+import pytest
+from command import eventually, objects, output
+from hubs import SufferingHub
+
+
+@pytest.fixture
+def make(tmp_path):
+    made = []
+
+    def make_one(*arguments, **options):
+        made.append(cluster := SufferingHub(tmp_path / "run", *arguments, **options))
+        cluster.edit("# checkpoint_every = 32", "checkpoint_every = 4")
+        return cluster
+
+    yield make_one
+    for cluster in made:
+        cluster.kill(*cluster.processes)
+
+
+def payloads(folder):
+    return {file.name for file in folder.glob("payloads/*.sealed")}
+
+
+def rest(cluster, stripe, keeper):
+    """Ends the run's work, and waits until the keeper has the stripe's last payload."""
+    cluster.stop("oslo")
+    output("drain", cluster.folder)
+
+    def is_level():
+        files = (cluster.disk(stripe) / "payloads").glob("*.sealed")
+        newest = max(files, key=lambda file: file.stat().st_mtime_ns)
+        return newest.name in payloads(cluster.disk(keeper) / f"copy-{stripe}")
+
+    eventually(is_level)
+    output("resume", cluster.folder)
+
+
+def test_a_spare_goes_on_from_its_copy_though_no_other_region_has_the_stripe(make):
+    cluster = make(2, 1, regions=["north"])
+    cluster.train()
+    cluster.advance("north", 12)
+    rest(cluster, 1, keeper=2)
+    cluster.signal(1, signal.SIGKILL)
+    cluster.site("bergen", "north")
+    cluster.advances()
+
+
+def test_an_emptied_machine_takes_its_stripe_from_the_holder_that_keeps_the_copy(make):
+    cluster = make(2, 1, regions=["north"])
+    cluster.train(spares=False)
+    cluster.advance("north", 12)
+    rest(cluster, 1, keeper=0)
+    cluster.signal(1, signal.SIGKILL)
+    shutil.rmtree(cluster.disk(1))
+    cluster.serve("north", 1)
+    cluster.site("bergen", "north")
+    cluster.advances()
+
+    cluster.serve("north", 2)
+    eventually(lambda: not (cluster.disk(0) / "copy-1").exists())
+    assert payloads(cluster.disk(2) / "copy-1")
+
+
+def test_a_new_head_has_the_ledger_and_the_model_with_no_other_region_but_no_vote(make):
+    cluster = make(1, 1)
+    cluster.edit("checkpoint_every = 4", "checkpoint_every = 10000")
+    cluster.train()
+    version = cluster.status()["version"]
+    cluster.logs(1, "its copy of stripe 0 is warm")
+    cluster.advances()
+    cluster.kill("east", "west", "north")
+    cluster.waits_for("recovery needs to hear from")
+    cluster.kill("north@1")
+    [found] = objects("verify", cluster.disk(1))
+    assert str(version) in found["digests"]
+    cluster.serve("north", 1)
+    cluster.serve_all("east", "west")
+    cluster.advances()
