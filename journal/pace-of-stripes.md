@@ -25,7 +25,7 @@ One stripe takes 3.14 s before and after. So **12 stripes take 1.2 times as long
 **The order mattered most, and we had guessed the uneven shards.** With 256 shards, the last slice is a 32nd of an owner's work. In a stripe it is a third, and its pieces
 had waited behind every earlier slice. The even shares gained little until that was mended.
 
-**Slow starts.** Five of seven runs began with 30 s of versions that took 6 to 15 s. In each of the three that were traced, a hub's site had given the first weights a moment late. That hub had
+**Slow starts.** Five of seven runs began with 30 s of versions that took 6 to 15 s. In each of the three that were traced, one hub received far more than the others. By the code, its site gave the first weights a moment late. That hub had
 by then asked each of its seven peers for a shard of version 0, and those shards take a stripe's link 16 s. Nothing could call them back. A request for no shards now does,
 and the mesh abandons a fetched shard that it has begun. None of the next nine runs started slowly.
 

@@ -135,7 +135,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A load of a few rows went out as work](load-of-few-rows.md)
 - [A load rewound an integer buffer that the loop kept](load-rewinds-an-integer.md)
 - [With little noise and long versions, the export is worse than one site's model (the rule's nature)](long-versions-end-worse.md)
-- [A path that loses a quarter of its packets is used, though a relay would be sound (open)](lossy-path-is-used.md)
+- [A path that loses a quarter of its packets was used, though a relay was sound](lossy-path-is-used.md)
 - [A hub that had lost its revocations took an incomplete list for whole](lost-list-is-mended-by-one-that-missed.md)
 - [With two heads, updates that were called lost were applied](lost-update-is-applied.md)
 - [A site with too low a rate got its only peer limited for good](low-rate-silences-peer.md)

@@ -1,4 +1,4 @@
-# A path that loses a quarter of its packets is used, though a relay would be sound (open)
+# A path that loses a quarter of its packets was used, though a relay was sound
 
 **Found by** the work on [a path that dropped large packets](path-drops-large-packets.md).
 
@@ -6,6 +6,11 @@
 
 **Cause.** A path counts as direct while its session lasts, and TCP keeps a session through such losses. Routes are compared by the hubs' links, and never by the path between two of them.
 
-**Why it stays.** No fix was built. It needs a limit for a path's losses, and a hub's own full link loses packets too, on every path. A relay would then only add to its load.
+**Fix.** A path is lossy once over 12% of its bytes have been sent again, for 3 s. Hubs tell each other of their lossy paths. A hub treats one as cut while a single relay, of at least a third of the peer's width,
+has sound paths to both ends. If either end's own link loses the packets, all its paths are lossy, so no relay qualifies and none adds to that link's load.
 
-**Test.** `MeshTest.KnownBugAPathThatLosesAQuarterOfItsPacketsGivesWayToARelay` is expected to fail. It passes if the path loses every packet. Its first form looked only at the parcels' times, and passed by luck in 1 run of 90.
+Only closing the session would have been simpler. But then all peers of a hub with a lossy link would close theirs at once, and cut it off.
+
+**Limits.** The path is tried again each minute, which costs a few slow seconds. A path that is slow without losing packets, or that loses under 12%, stays in use. No lab scenario can make one path lossy, so the gain for a whole run is not measured.
+
+**Tests.** `MeshTest.APathThatLosesAQuarterOfItsPacketsGivesWayToARelay`, which passed five of five runs, and `Routes.ALossyPathIsGivenUpOnlyForASoundRelay`.

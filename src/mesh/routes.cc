@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kSteadyFor = std::chrono::seconds(3);
 // What makes a route worth one more relay's budget.
 constexpr double kFarWider = 3;
+constexpr double kLossyWidth = 1.0 / 16;
 
 }  // namespace
 
@@ -23,10 +24,30 @@ std::set<RegionId> Routes::Cuts() const {
   return cuts;
 }
 
+bool Routes::SetLossy(std::set<RegionId> peers) {
+  lossy_ = std::move(peers);
+  bool changed = false;
+  for (RegionId peer = 0; peer < neighbours_.size(); ++peer) {
+    const Relays relays = lossy_.contains(peer) ? Shortest(peer, self_, 0) : Relays();
+    const bool shunned =
+        relays.onward == 0 && std::ranges::any_of(relays.neighbours, [&](RegionId relay) {
+          return !IsLossyRelay(relay, peer) && kFarWider * width(relay) > width(peer);
+        });
+    changed = std::exchange(neighbours_[peer].shunned, shunned) != shunned || changed;
+  }
+  return changed;
+}
+
+bool Routes::IsLossyRelay(RegionId peer, RegionId target) const {
+  return lossy_.contains(peer) || neighbours_[peer].reach.lossy.contains(target);
+}
+
 std::optional<Detour> Routes::Onward(RegionId peer, RegionId target) const {
   const Reach& reach = neighbours_[peer].reach;
   if (peer == target || !direct(peer) || target >= reach.regions) return std::nullopt;
-  if (!reach.cuts.contains(target)) return Detour{0, width(peer)};
+  if (!reach.cuts.contains(target)) {
+    return Detour{0, width(peer) * (IsLossyRelay(peer, target) ? kLossyWidth : 1)};
+  }
   const auto detour = reach.detours.find(target);
   if (detour == reach.detours.end()) return std::nullopt;
   return Detour{detour->second.relays, std::min(detour->second.width, width(peer))};

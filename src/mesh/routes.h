@@ -27,6 +27,7 @@ struct Reach {
   std::size_t regions = 0;  // of so many. None until it has said.
   // Those of them that it reaches by relays.
   std::map<RegionId, Detour> detours;
+  std::set<RegionId> lossy;  // Its paths to these lose many packets.
 
   friend bool operator==(const Reach&, const Reach&) = default;
 };
@@ -52,7 +53,14 @@ class Routes {
   // What the link of `peer` takes in, as it last said.
   void SetWidth(RegionId peer, double bytes_per_s) { neighbours_[peer].bytes_per_s = bytes_per_s; }
 
-  [[nodiscard]] bool direct(RegionId peer) const { return round_trip(peer).has_value(); }
+  // A lossy path counts as cut while one relay has sound paths to both ends. Where a hub's own link
+  // loses the packets, none has. Returns whether that has changed for some path.
+  bool SetLossy(std::set<RegionId> peers);
+
+  [[nodiscard]] const std::set<RegionId>& lossy() const { return lossy_; }
+  [[nodiscard]] bool direct(RegionId peer) const {
+    return round_trip(peer) && !neighbours_[peer].shunned;
+  }
   [[nodiscard]] std::optional<Duration> round_trip(RegionId peer) const {
     return neighbours_[peer].round_trip;
   }
@@ -71,12 +79,14 @@ class Routes {
     std::optional<Duration> round_trip;
     Reach reach;
     double bytes_per_s = 0;
+    bool shunned = false;
   };
   struct Lasting {
     std::uint32_t relays = 0;
     Instant since;
   };
 
+  [[nodiscard]] bool IsLossyRelay(RegionId peer, RegionId target) const;
   // The relays after `peer` on the way to `target`, and the width with its own link. Empty if it
   // has no route.
   [[nodiscard]] std::optional<Detour> Onward(RegionId peer, RegionId target) const;
@@ -86,6 +96,7 @@ class Routes {
   RegionId self_;
   std::vector<Neighbour> neighbours_;
   std::map<RegionId, Lasting> detours_;
+  std::set<RegionId> lossy_;
 };
 
 }  // namespace headwater

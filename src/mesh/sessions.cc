@@ -160,7 +160,7 @@ void Sessions::Poll() {
     }
   }
   traffic_.handshakes().Expect(missing);
-  for (const RegionId peer : traffic_.Poll(uses)) Close(peer, "it stopped answering");
+  for (const auto& [peer, cause] : traffic_.Poll(uses)) Close(peer, cause);
   KeepAlive();
   Report();
 }

@@ -125,6 +125,7 @@ void Traffic::OpenOutbound(RegionId peer, std::uint32_t session, Duration round_
 
 void Traffic::CloseOutbound(RegionId peer) {
   peers_[peer].out.reset();
+  peers_[peer].path.OnClosed();
   routes_.SetDirect(peer, std::nullopt);
   outbox_.Reroute(now_);
 }
@@ -141,13 +142,14 @@ void Traffic::CloseInbound(RegionId peer) {
   granter_.Reset(peer);
 }
 
-std::vector<RegionId> Traffic::Poll(std::span<const PeerUse> uses) {
+std::vector<Traffic::Ending> Traffic::Poll(std::span<const PeerUse> uses) {
   Meter(uses, now_ - std::exchange(polled_at_, now_));
   if (std::exchange(cuts_changed_, false)) outbox_.Reroute(now_);
   outbox_.Expire(now_);
   Probe();
   AdvertiseCuts();
-  std::vector<RegionId> silent;
+  std::vector<Ending> endings;
+  ShunLossyPaths(endings);
   for (RegionId peer = 0; peer < peers_.size(); ++peer) {
     auto& out = peers_[peer].out;
     if (!out) continue;
@@ -155,12 +157,27 @@ std::vector<RegionId> Traffic::Poll(std::span<const PeerUse> uses) {
     const bool waits = outbox_.backlog_bytes(peer) > 0 &&
                        now_ - out->sent_at() >= handshakes_.TimeFor(peer, kSmallFrameBytes);
     const auto advice = out->watchdog().Check(awake_.now(), out->round_trip() + 2 * lag_, waits);
-    if (advice == Watchdog::Advice::kGiveUp) silent.push_back(peer);
+    if (advice == Watchdog::Advice::kGiveUp) endings.push_back({peer, "it stopped answering"});
     if (advice == Watchdog::Advice::kPoke) {
       SendPing(peer, carrier_.HasRoom(peer, Path::kBulk) ? Path::kBulk : Path::kControl);
     }
   }
-  return silent;
+  return endings;
+}
+
+// The session is closed, since its receiver must drop the items that it has only a part of.
+void Traffic::ShunLossyPaths(std::vector<Ending>& endings) {
+  std::set<RegionId> lossy;
+  std::vector<RegionId> in_use;
+  for (RegionId peer = 0; peer < peers_.size(); ++peer) {
+    if (!peers_[peer].path.lossy(now_)) continue;
+    lossy.insert(peer);
+    if (routes_.direct(peer)) in_use.push_back(peer);
+  }
+  if (routes_.SetLossy(std::move(lossy))) outbox_.Reroute(now_);
+  for (const RegionId peer : in_use) {
+    if (!routes_.direct(peer)) endings.push_back({peer, "it loses too many packets"});
+  }
 }
 
 void Traffic::Meter(std::span<const PeerUse> uses, Duration elapsed) {
@@ -170,6 +187,7 @@ void Traffic::Meter(std::span<const PeerUse> uses, Duration elapsed) {
     all += uses[peer].outbound;
     all += uses[peer].inbound;
     control += uses[peer].control;
+    peers_[peer].path.Note(uses[peer].outbound, elapsed, now_);
     if (auto& out = peers_[peer].out) out->Meter(uses[peer].outbound.retransmitted_bytes, elapsed);
   }
   report_.control_bytes_out += control.bytes_out();
@@ -332,7 +350,7 @@ void Traffic::AdvertiseCuts() {
   advertise_at_ = now_ + kAdvertiseGap;
   // Doubts count too. Then, by the time that a hub gives up on a dead peer, the others have checked
   // and said so, and it wastes nothing on relays.
-  Reach reach{routes_.Cuts(), peers_.size(), routes_.SteadyDetours(now_)};
+  Reach reach{routes_.Cuts(), peers_.size(), routes_.SteadyDetours(now_), routes_.lossy()};
   for (RegionId peer = 0; peer < peers_.size(); ++peer) {
     auto& out = peers_[peer].out;
     if (out && out->watchdog().Overdue(awake_.now(), out->round_trip() + 2 * lag_))
@@ -348,6 +366,7 @@ void Traffic::AdvertiseCuts() {
     wire::Frame frame;
     wire::Reach& told = *frame.mutable_reach();
     told.mutable_unreachable()->Add(reach.cuts.begin(), reach.cuts.end());
+    told.mutable_lossy()->Add(reach.lossy.begin(), reach.lossy.end());
     told.set_regions(reach.regions);
     for (const auto& [region, detour] : reach.detours) {
       (*told.mutable_detours())[region] = detour.relays;
@@ -403,7 +422,7 @@ Status Traffic::OnFrame(RegionId peer, const wire::Frame& frame, Bytes body) {
 }
 
 Status Traffic::OnReach(RegionId peer, const wire::Reach& reach) {
-  Reach heard{.regions = reach.regions()};
+  Reach heard{.regions = reach.regions(), .lossy = {reach.lossy().begin(), reach.lossy().end()}};
   for (const RegionId cut : reach.unreachable()) {
     if (cut >= kMaxRegions) return Error{ErrorCode::kInvalid, "malformed frame: no such region"};
     heard.cuts.insert(cut);

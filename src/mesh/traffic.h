@@ -16,6 +16,7 @@
 #include "mesh/mesh_report.h"
 #include "mesh/outbound_session.h"
 #include "mesh/outbox.h"
+#include "mesh/path_judge.h"
 #include "mesh/routes.h"
 #include "mesh/tcp_socket.h"
 #include "mesh/wan.h"
@@ -76,13 +77,17 @@ class Traffic {
   void OnReply(RegionId peer, const wire::Frame& frame, Path path);
 
   // Takes the kernel's counters for each peer's two sessions, every kPollGap. Returns the peers
-  // that have stopped answering: close both of their sessions.
+  // whose two sessions are to be closed.
   struct PeerUse {
     WireUse outbound;
     WireUse inbound;
     WireUse control;  // The part of both that is their control connections'.
   };
-  std::vector<RegionId> Poll(std::span<const PeerUse> uses);
+  struct Ending {
+    RegionId peer;
+    const char* cause;
+  };
+  std::vector<Ending> Poll(std::span<const PeerUse> uses);
 
   // Bytes that no frame accounts for.
   void Charge(double out_bytes, double in_bytes);
@@ -110,9 +115,12 @@ class Traffic {
     double budget_bytes_per_s = 0;
     std::optional<OutboundSession> out;
     std::optional<InboundSession> in;
+    PathJudge path;
   };
 
   void Meter(std::span<const PeerUse> uses, Duration elapsed);
+
+  void ShunLossyPaths(std::vector<Ending>& endings);
 
   void SendChunks();
   [[nodiscard]] std::uint64_t Room(RegionId peer, bool small_message) const;

@@ -11,7 +11,6 @@
 #include <random>
 #include <thread>
 
-#include "main/known_bug.h"
 #include "mesh/item.h"
 #include "net/channel.h"
 #include "net/connect.h"
@@ -214,7 +213,7 @@ TEST_F(MeshTest, APathThatDropsLongPacketsGetsShortOnes) {
 
 // Region 2 could relay each parcel in a small part of a second. The lossy path too may be that
 // quick for a long while, by luck, so the route is checked as well.
-TEST_F(MeshTest, KnownBugAPathThatLosesAQuarterOfItsPacketsGivesWayToARelay) {
+TEST_F(MeshTest, APathThatLosesAQuarterOfItsPacketsGivesWayToARelay) {
   Start(1, config_);
   Start(2, config_);
   ASSERT_TRUE(Reaches(2, 1));
@@ -233,7 +232,7 @@ TEST_F(MeshTest, KnownBugAPathThatLosesAQuarterOfItsPacketsGivesWayToARelay) {
     const std::scoped_lock lock(mutex_);
     arrived_.clear();
   }
-  KnownBug([&] { EXPECT_TRUE(relayed_in_time); });
+  EXPECT_TRUE(relayed_in_time);
 }
 
 TEST_F(MeshTest, RefusesAConflictingClusterFile) {

@@ -255,6 +255,22 @@ TEST(Routes, KnownBugADetourStaysOnOfferWhenAShorterOneAppears) {
   KnownBug([&] { EXPECT_TRUE(routes.SteadyDetours(Instant() + 4s).contains(3)); });
 }
 
+TEST(Routes, ALossyPathIsGivenUpOnlyForASoundRelay) {
+  Routes routes(0, 3);
+  for (const RegionId peer : {1, 2}) {
+    routes.SetDirect(peer, 100ms);
+    routes.SetWidth(peer, 1e6);
+    routes.SetReach(peer, {.regions = 3});
+  }
+  routes.SetLossy({1});
+  EXPECT_FALSE(routes.direct(1));
+  routes.SetLossy({1, 2});
+  EXPECT_TRUE(routes.direct(1) && routes.direct(2)) << "this hub's own link loses the packets";
+  routes.SetReach(2, {.regions = 3, .lossy = {1}});
+  routes.SetLossy({1});
+  EXPECT_TRUE(routes.direct(1)) << "the peer's own link loses them";
+}
+
 TEST(Routes, ADetourIsOfferedWithTheWidthOfItsThinnestRelay) {
   Routes routes(0, 6);
   routes.SetDirect(1, 100ms);

@@ -143,7 +143,7 @@ class TrafficTest : public ::testing::Test {
 
   void Tick(Hub& hub) const {
     if (now_.time_since_epoch() % Traffic::kPollGap == 0s) {
-      for (const RegionId peer : hub.traffic.Poll(std::vector<Traffic::PeerUse>(regions_))) {
+      for (const auto& [peer, cause] : hub.traffic.Poll(std::vector<Traffic::PeerUse>(regions_))) {
         hub.gave_up_at[peer] = now_;
         hub.traffic.CloseOutbound(peer);
         hub.traffic.CloseInbound(peer);
