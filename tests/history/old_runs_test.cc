@@ -12,6 +12,11 @@ TEST(OldRuns, AnEmptyHeadWorksBeforeItHasTheOldEntriesAndVotesAfter) {
     ScriptedRun run({.spares = is_spare});
     ASSERT_TRUE(run.Until([&] { return run.version() >= 600; }, 2000));
     run.world().machine(2).head = is_spare ? 1 : 0;
+    // For now, no peer can read these.
+    for (std::uint64_t index = 100; index < 450; ++index) {
+      for (const RegionId peer : {0, 1})
+        run.world().machine(peer).disk.journal.manifests[index].clear();
+    }
     run.ReplaceDisk(2);
     const Agreement& agreement = run.head(2).agreement();
     const Ledger& ledger = agreement.ledger();
@@ -19,9 +24,13 @@ TEST(OldRuns, AnEmptyHeadWorksBeforeItHasTheOldEntriesAndVotesAfter) {
       ASSERT_TRUE(ledger.lacked_chapters().empty() || !agreement.may_vote());
     });
     ASSERT_TRUE(run.Until([&] { return run.head(2).serving() && run.head(2).incarnation() != 0; }));
+    ASSERT_TRUE(run.Until([&] { return run.ledger().standing(2).judged >= 3; }));
     EXPECT_GT(ledger.lacked_chapters().size() * ledger.chapter_entries(), 300);
     EXPECT_EQ(ledger.Lookup({0, 1, 1}), Verdict::kApplied);
 
+    for (std::uint64_t index = 100; index < 450; ++index)
+      run.world().machine(index % 2).disk.journal.manifests[index] =
+          *run.ledger().ReadBytes(index + 1);
     ASSERT_TRUE(run.Until([&] { return agreement.voting(); }, 600));
     for (std::uint64_t index = 1; index <= ledger.size(); ++index)
       ASSERT_EQ(*ledger.ReadBytes(index), *run.ledger().ReadBytes(index));

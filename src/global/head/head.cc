@@ -143,7 +143,8 @@ void Head::Leave() {
 }
 
 bool Head::InTouch() const {
-  return reports_.complete() || !attendance_.was_complete() || attendance_.stays();
+  return reports_.complete() || !attendance_.was_complete() || attendance_.stays() ||
+         orders_.lacks_entry();
 }
 
 // Until every stripe has answered, a recovery would take a vote's payload for lost.

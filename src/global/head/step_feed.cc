@@ -50,6 +50,7 @@ void StepFeed::AddTo(std::span<proto::StripeOrders> batch) {
       *batch[stripe].add_steps() = StepOf(*manifest, digest, stripe, context_.config.stripes);
     return true;
   });
+  lacks_entry_ = !owed_.empty();
 }
 
 }  // namespace headwater

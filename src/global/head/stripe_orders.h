@@ -31,6 +31,8 @@ class StripeOrders {
   // `course` is the whole hub's: its parts are whole payloads, and it has no serial.
   void Flush(proto::Course course, const BudgetDealer& dealer);
 
+  // Whether a stripe waits for an entry of the ledger that only another hub can give.
+  [[nodiscard]] bool lacks_entry() const { return steps_.lacks_entry(); }
   // What a course that differs from the last one will have.
   [[nodiscard]] std::uint64_t next_serial() const { return serial_ + 1; }
 
