@@ -94,7 +94,7 @@ class Agreement::Roles {
 
   void Advance(Instant now) {
     scrub.Advance(now);
-    backfill.Advance(now);
+    backfill.Advance(!follower.leader(), now);
     if (now >= file_at_ && !acceptor.File().ok()) file_at_ = now + kFileAgain;
     if (!acceptor.host().Informed()) return;
     if (acceptor.mending()) return sync.Advance(/*leaderless=*/true, now);

@@ -12,6 +12,7 @@ constexpr std::uint64_t kMostWindow = 16 * kChapterEntries;
 // A window grows until answers wait this long, for the link's credit or for either disk.
 constexpr Duration kMostQueued = 500ms;
 constexpr Duration kLongestPatience = 16s;
+constexpr Duration kTimeToWork = 10s;  // A region may have no sites.
 constexpr std::size_t kMostDrafts = 40;
 
 }  // namespace
@@ -67,12 +68,20 @@ void Backfill::Finish(std::uint64_t chapter, Instant now) {
   drafts_.erase(chapter);
 }
 
-void Backfill::Advance(Instant now) {
+// Without a leader, the run may be waiting for this hub's vote.
+bool Backfill::MayTakeLink(bool leaderless, Instant now) {
+  const AgreementHost& host = acceptor_.host();
+  if (!holds_since_ && host.Informed() && acceptor_.Holds(nullptr)) holds_since_ = now;
+  const bool works = !host.MaySkip() && acceptor_.ledger().standing(acceptor_.self()).judged > 0;
+  return holds_since_ && (leaderless || works || now >= *holds_since_ + kTimeToWork);
+}
+
+void Backfill::Advance(bool leaderless, Instant now) {
   const std::set<std::uint64_t>& lacked = acceptor_.ledger().lacked_chapters();
   if (lacked.empty() || now < store_at_) return;
   Probe(now);
   ReleaseDrafts(now);
-  has_link_ = has_link_ || (acceptor_.host().Informed() && acceptor_.Holds(nullptr));
+  has_link_ = has_link_ || MayTakeLink(leaderless, now);
   std::vector<std::uint64_t> chapters(urgent_.rbegin(), urgent_.rend());
   if (has_link_) chapters.insert(chapters.end(), lacked.rbegin(), lacked.rend());
   for (RegionId peer = 0; peer < acceptor_.regions(); ++peer) {

@@ -16,10 +16,10 @@ class Backfill {
  public:
   explicit Backfill(Acceptor& acceptor) : acceptor_(acceptor) {}
 
-  // Somebody waits for this chapter. The others wait until the hub has the newest version.
+  // Somebody waits for this chapter. The others wait until the region is back at work.
   void Hurry(std::uint64_t chapter);
   void OnEntries(RegionId from, const Message::Entries& entries, Instant now);
-  void Advance(Instant now);
+  void Advance(bool leaderless, Instant now);
 
  private:
   // One peer at a time is asked for what it lacks.
@@ -43,6 +43,7 @@ class Backfill {
     void Pace(const Request& answered, Instant now);
   };
 
+  bool MayTakeLink(bool leaderless, Instant now);
   void Probe(Instant now);
   void ReleaseDrafts(Instant now);
   void Pursue(RegionId peer, std::uint64_t chapter, Instant now);
@@ -51,10 +52,11 @@ class Backfill {
 
   Acceptor& acceptor_;
   std::set<std::uint64_t> urgent_;
-  bool has_link_ = false;                  // The newest version no longer needs it.
+  bool has_link_ = false;                  // The region's return no longer needs it.
   std::map<std::uint64_t, Draft> drafts_;  // By chapter.
   std::map<RegionId, Source> sources_;
   Duration patience_ = 2 * kFetchTimeout;  // It grows when answers come after it.
+  std::optional<Instant> holds_since_;     // The newest version.
   Instant probe_at_;
   Instant store_at_;  // After a failure.
 };
