@@ -66,6 +66,20 @@ Two guesses were wrong.
 - The tail's batches were to double while they came within 0.5 s. Bulk needs a round trip for its credit, so each took 0.55 s, and they stayed at 128 KiB. They now grow fourfold while they come within 1 s.
 - One peer's link was to fill ours. But a peer lends a stripe only a seventh of its link in a run of 8 regions, because it expects the others to lend too. That gave 105 Mbit/s. Two peers give 330, of the 420 that they lend. Seven were not measured.
 
+In one run, a spare's chapters began before its region's first delta, which then counted only after 28 s. Chapters now wait for that verdict, for 10 s at most, and not at all without a leader.
+
+These are the runs of `bench/run aging` with 12 stripes, in seconds until the region's work counts. The last of each old run's three has that wait.
+
+| Fault | 100 versions | 600,000 versions |
+|---|---|---|
+| A worker restarts | 3.4, 3.2 | 4.8, 3.6, 3.7 |
+| The head restarts | 5.1, 3.4 | 4.8, 3.5, 3.4 |
+| The head is emptied | 9.5, 7.8 | 10.1, 7.4, 9.9 |
+| A cold spare takes the head | 14.3, 12.5 | 18.5, 27.9, 21.7 |
+
+The head's memory peaked at 45 to 74 MB in the old run, and at 30 in the new one. The cold spare misses its goal, and the cause is not known.
+It fetches just what an emptied head does. With 2 stripes, 5,056 versions and a tail of the same length, it took 12.7 s, of which the ledger took 2.
+
 ## Kept versions
 
 A start reads only the records' headers of payloads before the newest checkpoint. With 10 kept versions, a restart read 72 MB, down from 366.
