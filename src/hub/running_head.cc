@@ -14,6 +14,7 @@
 #include "global/head/idle_region.h"
 #include "hub/drain_mark.h"
 #include "hub/life/head_life.h"
+#include "hub/machines/order_lines.h"
 #include "monitor/ledger_search.h"
 #include "region/site_service.h"
 
@@ -81,11 +82,10 @@ class RunningHead final : private HubView, public StripeHost {
   }
 
  private:
-  using Links = std::map<StripeId, std::shared_ptr<PeerLink>>;
+  using Lines = std::shared_ptr<OrderLines>;
   struct Shift {
     SiteService* region = nullptr;
-    Links links;
-    bool begun = false;  // Otherwise it is the time between two.
+    Lines lines;  // Null between two shifts.
   };
 
   void MindCrew() {
@@ -99,15 +99,17 @@ class RunningHead final : private HubView, public StripeHost {
   void Take(const Crew::Turn& turn) {
     if (turn.kind == Crew::Turn::Kind::kEnd) {
       if (region_) spdlog::warn("the hub has lost a stripe; its other machines keep their models");
+      lines_->Cut();
       for (const StripeId stripe : turn.workers) links_->Recall(stripe);
       return Renew();
     }
-    Links links;
-    for (const StripeId stripe : turn.workers) links[stripe] = links_->worker(stripe).link;
-    SiteService* region = turn.kind == Crew::Turn::Kind::kBeginWhole ? OpenRegion(links) : nullptr;
+    lines_ = std::make_shared<OrderLines>();
+    for (const StripeId stripe : turn.workers) lines_->Add(stripe, links_->worker(stripe).link);
+    SiteService* region =
+        turn.kind == Crew::Turn::Kind::kBeginWhole ? OpenRegion(turn.workers) : nullptr;
     for (const StripeId stripe : turn.workers)
       links_->Employ(stripe, std::bind_front(&RunningHead::OnFrame, this, region, stripe));
-    Control([this, region, links] { BeginShift({region, links, true}); });
+    Control([this, region, lines = lines_] { BeginShift({region, lines}); });
     const std::scoped_lock lock(mutex_);
     life_.OnShiftBegun();
   }
@@ -180,14 +182,14 @@ class RunningHead final : private HubView, public StripeHost {
     });
   }
 
-  SiteService* OpenRegion(const Links& links) {
+  SiteService* OpenRegion(const std::vector<StripeId>& workers) {
     const HubOptions& options = assignment().options;
     SiteService::Options region{.stripe_addresses = {assignment().site_address()},
-                                .send = std::bind_front(&RunningHead::OrderRegion, links),
+                                .send = std::bind_front(&RunningHead::OrderRegion, lines_),
                                 .wake = [this] { Wake(); },
                                 .had_sites = std::exchange(had_sites_, false),
                                 .fits = options.fits};
-    for (const auto& [stripe, link] : links) {
+    for (const StripeId stripe : workers) {
       region.stripe_addresses.push_back(
           options.machines()[links_->worker(stripe).machine].site_address);
     }
@@ -200,18 +202,18 @@ class RunningHead final : private HubView, public StripeHost {
     return region_.get();
   }
 
-  static void OrderRegion(const Links& links, StripeId to, const proto::RegionOrder& order) {
+  static void OrderRegion(const Lines& lines, StripeId to, const proto::RegionOrder& order) {
     Frame frame;
     *frame.mutable_region_order() = order;
-    links.at(to)->Send(frame);
+    lines->Send(to, frame);
   }
 
   void OrderGlobal(StripeId to, const proto::StripeOrders& orders) {
-    if (to == 0 && shift_.begun) return global()->OnOrders(orders);
-    if (!shift_.links.contains(to)) return;
+    if (!shift_.lines) return;
+    if (to == 0) return global()->OnOrders(orders);
     Frame frame;
     *frame.mutable_global_orders() = orders;
-    shift_.links.at(to)->Send(frame);
+    shift_.lines->Send(to, frame);
   }
 
   void Report(const proto::StripeReport& report) override { head_->OnStripeReport(0, report); }
@@ -472,6 +474,7 @@ class RunningHead final : private HubView, public StripeHost {
   }
 
   const std::unique_ptr<WorkerLinks> links_;
+  Lines lines_;             // Of the last shift.
   bool had_sites_ = false;  // In the last whole shift.
   DrainMark drain_mark_{assignment().options.runtime_dir};
   std::mutex mutex_;                     // For the next four.

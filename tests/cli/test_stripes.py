@@ -64,6 +64,25 @@ def test_a_hub_comes_back_from_a_killed_a_paused_and_a_wiped_stripe(make, stripe
     cluster.check_disks()
 
 
+def test_the_other_machines_keep_their_models_when_one_restarts(make):
+    cluster = make(3, 0)
+    cluster.train()
+    for _ in range(4):
+        cluster.signal(2, signal.SIGKILL)
+        cluster.serve("north", 2)
+        cluster.advances()
+    for survivor in 0, 1:
+        assert "the hub stops here" not in cluster.log(survivor)
+        assert cluster.log(survivor).count("which it has in memory") == 4
+    assert "resumed rounds" in cluster.log(0)
+
+    cluster.signal(0, signal.SIGKILL)
+    cluster.serve("north", 0)
+    cluster.advances()
+    assert cluster.log(1).count("which it has in memory") == 5
+    cluster.check_disks()
+
+
 @pytest.mark.parametrize(("stripes", "stripe"), [(1, 0), (3, 0), (3, 2)])
 def test_a_spare_takes_over_and_the_machine_that_returns_is_the_next_spare(make, stripes, stripe):
     cluster = patient(make(stripes, 1))
