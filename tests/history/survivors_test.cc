@@ -111,5 +111,15 @@ TEST_F(Survivors, ASilentWorkerHoldsVersionsUpOnlyBriefly) {
   EXPECT_TRUE(run_.Until([&] { return run_.version() >= before + 3; }, 5));
 }
 
+TEST_F(Survivors, AHubReportsTheRateOfAWorkerThatKeepsStopping) {
+  const double usual = hub().head().link_bytes_per_s();
+  for (int pause = 0; pause < 20; ++pause) {
+    machine().stripe_paused_until.at(1) = run_.world().now() + std::chrono::milliseconds(700);
+    run_.Pass(1);
+  }
+  // While the hub lends that worker its budget, it reports the sum of its stripes' rates.
+  EXPECT_LT(hub().head().link_bytes_per_s(), usual * (1 - 0.6 / run_.world().stripes()));
+}
+
 }  // namespace
 }  // namespace headwater::sim

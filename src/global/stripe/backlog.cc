@@ -22,7 +22,8 @@ void Backlog::OnWanted(const std::vector<WantedPayload>& wanted) {
 
 void Backlog::OnAsked(const proto::WantShards& want) {
   const Archive::Entry* entry = archive_.Find(FromProto(want.name()));
-  if (want.live() || entry == nullptr || !entry->sealed || !IsDeep(entry->id)) return;
+  if (want.live() || want.limping()) return;
+  if (entry == nullptr || !entry->sealed || !IsDeep(entry->id)) return;
   // The next request comes only when a shard has arrived, and a large one takes seconds.
   const double shard_s = static_cast<double>(entry->sealed->bytes) / entry->id.shards /
                          context_.wan.link().bytes_per_s;

@@ -173,6 +173,7 @@ void Fetcher::Ask(RegionId region, const std::vector<WantedPayload>& wanted, dou
     }
     if (!request.has_want_shards()) continue;
     *request.mutable_want_shards()->mutable_name() = ToProto(each.id.name);
+    request.mutable_want_shards()->set_limping(context_.wakefulness.share() < 1);
     context_.Send(region, request);
   }
   if (was_idle) peer.answer_by = context_.now() + Patience(peer);

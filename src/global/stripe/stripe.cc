@@ -112,6 +112,7 @@ void Stripe::Retire() {
 }
 
 void Stripe::OnTick() {
+  context_.wakefulness.OnTick(context_.now());
   awake_ = true;
   Settle();
 }
@@ -236,7 +237,7 @@ void Stripe::Report() {
   *report.mutable_damage() = archive_.damage();
 
   const LinkState link = context_.wan.link();
-  report.set_bytes_per_s(static_cast<float>(link.bytes_per_s));
+  report.set_bytes_per_s(static_cast<float>(link.bytes_per_s * context_.wakefulness.share()));
   report.set_cut_off(link.cut_off);
   report.set_no_route(link.no_route);
   report.set_relayed(link.relayed);

@@ -10,6 +10,7 @@
 #include "config/config.h"
 #include "global/stripe/jobs.h"
 #include "global/stripe/step_book.h"
+#include "global/stripe/wakefulness.h"
 #include "mesh/wan.h"
 #include "proto/global.pb.h"
 
@@ -25,6 +26,7 @@ struct StripeContext {
   std::function<Instant()> now;
   // Asks for every part to take another look soon, because something that it may wait for happened.
   std::function<void()> wake;
+  Wakefulness wakefulness{};
 
   void Send(RegionId to, const proto::HubMessage& message) const {
     wan.Send(to, message.SerializeAsString());
