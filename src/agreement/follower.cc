@@ -86,8 +86,9 @@ bool Follower::TryToVote() {
   if (!acceptor_.ledger().Admits(manifest).ok() || !acceptor_.Backs(&manifest)) return false;
   acceptor_.Accept(proposal);
   acceptor_.Save();
-  offer_->voted = true;
-  return true;
+  // The write may have waited for a worker, and that may have come back with another disk.
+  offer_->voted = acceptor_.Holds(&manifest);
+  return offer_->voted;
 }
 
 void Follower::Acknowledge() {

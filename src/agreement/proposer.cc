@@ -123,7 +123,8 @@ void Proposer::TryToChoose() {
   if (own_vote.number != manifest.index() && acceptor_.Backs(&manifest)) {
     acceptor_.Accept(*open_);
     acceptor_.Save();
-    own_vote = {manifest.index(), acceptor_.record().epoch()};
+    // As in Follower::TryToVote.
+    if (acceptor_.Holds(&manifest)) own_vote = {manifest.index(), acceptor_.record().epoch()};
   }
   if (!MajorityClaims(&Peer::vote, manifest.index())) return;
 

@@ -48,7 +48,8 @@ class RunningHead final : private HubView, public StripeHost {
                                                               : std::nullopt},
                   HeadPorts{mesh(), *spdlog::default_logger(), Clock::now, store().journal(), idle_,
                             std::bind_front(&RunningHead::OrderGlobal, this),
-                            [] { return std::time(nullptr); }});
+                            [] { return std::time(nullptr); },
+                            [this] { return shift_.lines && !shift_.lines->cut(); }});
     life_.OnProgress({.votes = head_->agreement().may_vote()});
     Take(links_->crew().TakeTurn().value());
     if (drain_mark_.drained()) Control([this] { head_->Drain(true); });

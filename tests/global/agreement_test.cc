@@ -15,6 +15,22 @@ auto Isolating(RegionId region) {
   };
 }
 
+TEST(Agreement, AVoteIsNotCastIfItsPayloadWasLostWhileItWasWritten) {
+  for (const RegionId loser : {0, 1}) {
+    ScriptedCluster cluster(3, 3);
+    cluster.Boot();
+    cluster.Stop(2);
+    cluster.hub(loser).loses_base_in_a_write = true;
+    cluster.Propose(0, 7);
+    cluster.Run(1);
+    EXPECT_TRUE(cluster.Names(0).empty()) << loser;
+    cluster.hub(loser).loses_base_in_a_write = false;
+    cluster.hub(loser).holds_base = true;
+    cluster.Run(1);
+    EXPECT_EQ(cluster.Names(0).size(), 1) << loser;
+  }
+}
+
 TEST(Agreement, AVersionTakesOneRoundTripAndTwoWritesAHub) {
   ScriptedCluster cluster(4, 3);
   cluster.Boot();

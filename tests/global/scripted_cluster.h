@@ -32,6 +32,7 @@ class ScriptedCluster {
     }
     void SaveAcceptor(const std::string& record, bool /*recovered*/) override {
       disk.acceptor = record;
+      if (loses_base_in_a_write) holds_base = false;
       Note("fsyncs its record");
       Wait(2);
     }
@@ -63,6 +64,7 @@ class ScriptedCluster {
     Duration fsync{};  // How long one takes. The hub does nothing else meanwhile.
     Instant busy_until;
     bool holds_base = true;
+    bool loses_base_in_a_write = false;
     std::set<std::uint64_t> lacks;  // The manifests whose payloads it can't get.
 
    private:

@@ -34,6 +34,7 @@ Head::Head(const ClusterConfig& config, const HeadOptions& options, const HeadPo
                  options.journal, ports.journal, *this, ports.now()),
       context_{config_, options.self, agreement_.ledger(), ports.log, ports.now},
       wan_(ports.wan),
+      shift_lasts_(ports.shift_lasts),
       region_(&ports.region),
       orders_(context_, ports.to_stripe),
       reports_(config.stripes),
@@ -238,7 +239,7 @@ void Head::SendBulk(RegionId to, const proto::AgreementMessage& message) {
 }
 
 bool Head::Holds(const proto::Manifest* next) {
-  if (!reports_.complete()) return false;
+  if (!reports_.complete() || !shift_lasts_()) return false;
   if (next != nullptr && next->has_payload() && !needed_.Hold(*next)) return false;
   const std::optional<VersionNumber> newest = context_.ledger.version();
   return !newest || reports_.Rebuild(*newest);

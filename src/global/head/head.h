@@ -34,6 +34,8 @@ struct HeadPorts {
   std::function<void(StripeId to, const proto::StripeOrders&)> to_stripe;
   // For the ledger. Nothing is decided by it.
   std::function<std::uint64_t()> unix_time_s = [] { return 0; };
+  // False once the shift has lost a worker, which may happen while a write to the journal waits.
+  std::function<bool()> shift_lasts = [] { return true; };
 };
 
 struct HeadOptions {
@@ -157,6 +159,7 @@ class Head : private AgreementHost {
   Agreement agreement_;
   HeadContext context_;
   Wan& wan_;
+  std::function<bool()> shift_lasts_;
   RegionalTier* region_;
   StripeOrders orders_;
   StripeReports reports_;

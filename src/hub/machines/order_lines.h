@@ -1,6 +1,7 @@
 // Carries one shift's orders to its workers.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -26,9 +27,12 @@ class OrderLines {
   void Cut() {
     const std::scoped_lock lock(mutex_);
     links_.clear();
+    cut_ = true;
   }
+  [[nodiscard]] bool cut() const { return cut_; }
 
  private:
+  std::atomic<bool> cut_ = false;
   std::mutex mutex_;
   std::map<StripeId, std::shared_ptr<PeerLink>> links_;
 };
