@@ -62,7 +62,7 @@ def faults_of(found, by_last_cell, delta, known):
     told = {cell: receipt for cell, receipt in told.items() if receipt["share"]}
     if not told:
         return
-    last = max(update.receipt["round"] for update in known)
+    last = max((update.receipt["round"] for update in known), default=None)
     if {receipt["round"] for receipt in told.values()} != {last}:
         yield f"is not that of its last round, {last}: {told}"
     scale = sum(found[cell] for cell in told) / sum(receipt["share"] for receipt in told.values())
