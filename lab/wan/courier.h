@@ -13,9 +13,6 @@
 
 namespace headwater::wan {
 
-// False if the packet is lost.
-bool WritePacket(int socket, const Packet& packet);
-
 class Courier {
  public:
   explicit Courier(int socket);

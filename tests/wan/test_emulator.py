@@ -4,7 +4,8 @@ import json
 import os
 import subprocess
 import sys
-from contextlib import ExitStack
+import time
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
@@ -26,6 +27,26 @@ with socket.create_connection((sys.argv[1], 7000), timeout=float(sys.argv[3])) a
     peer.shutdown(socket.SHUT_WR)
     assert peer.recv(99).decode() == sys.argv[2]
 print(time.monotonic() - start)
+"""
+BURST = """
+import socket, sys, time
+sender = socket.socket(type=socket.SOCK_DGRAM)
+print(time.monotonic())
+for number in range(60):
+    sender.sendto(bytes([number]) * 1472, (sys.argv[1], 7000))
+print(time.monotonic(), flush=True)
+while True:
+    sender.sendto(b"", (sys.argv[1], 7000))
+    time.sleep(0.1)
+"""
+ARRIVALS = """
+import socket, time
+receiver = socket.socket(type=socket.SOCK_DGRAM)
+receiver.bind(("", 7000))
+print(flush=True)
+while packet := receiver.recv(2000):
+    assert packet == packet[:1] * 1472
+    print(packet[0], time.monotonic())
 """
 
 
@@ -92,6 +113,52 @@ def test_a_cut_blocks_until_it_is_lifted(wan):
     wan.upload(1)
 
 
+@contextmanager
+def lan(*options):
+    """Gives one region, and a function that starts a script on one of its hosts."""
+    with start([PROGRAM, "--regions=1", *options]) as process, ExitStack() as stack:
+
+        def run(host, *words):
+            child = stack.enter_context(start([*host["enter"], sys.executable, "-c", *words]))
+            stack.callback(child.kill)
+            return child
+
+        [region] = Wan(process).regions
+        for machine in region["machines"]:
+            run(machine, SINK).stdout.readline()
+        yield region, run
+
+
+def test_a_lan_delays_and_paces_a_burst_and_drops_what_its_queue_cannot_hold():
+    packet_s, one_way_s, queued = 0.05, 0.1, 20
+    shape = ["--machines=1", "--sites=1", "--lan-mtu=1500", "--lan-mbit-s=0.24", "--lan-rtt-ms=200"]
+    with lan(*shape) as (region, run):
+        [machine], [site] = region["machines"], region["sites"]
+        (receiver := run(machine, ARRIVALS)).stdout.readline()
+        sender = run(site, BURST, machine["lan_address"])
+        began, ended = (float(sender.stdout.readline()) for _ in range(2))
+        arrivals = [line.split() for line in receiver.stdout]
+        assert receiver.wait() == 0
+    assert [int(number) for number, _ in arrivals[: queued + 1]] == list(range(queued + 1))
+    assert len(arrivals) <= queued + 2 + (ended - began) / packet_s
+    for place, (_, at) in enumerate(arrivals):
+        assert float(at) - began >= one_way_s + (place + 2) * packet_s - 0.001
+
+
+@pytest.mark.parametrize("shared", ["uplink", "downlink"])
+def test_two_transfers_share_the_rate_of_a_lans_link(shared):
+    with lan("--machines=3", "--sites=3", "--lan-hub=at-sites", "--lan-mbit-s=8") as (region, run):
+        machines, sites = region["machines"], region["sites"]
+        other = (machines[0], machines[2]) if shared == "uplink" else (sites[2], machines[1])
+        began = time.monotonic()
+        sources = [
+            run(host, SOURCE, to["lan_address"], "1000000", "60")
+            for host, to in [(sites[0], machines[1]), other]
+        ]
+        assert [source.wait(60) for source in sources] == [0, 0]
+        assert time.monotonic() - began >= 2
+
+
 @pytest.mark.parametrize(
     ("place", "neighbours"),
     [
@@ -102,20 +169,13 @@ def test_a_cut_blocks_until_it_is_lifted(wan):
 )
 def test_only_hosts_behind_one_link_meet_without_the_lan(place, neighbours):
     """The LAN is so far that nothing crosses it."""
-    lan = ["--machines=2", "--sites=2", "--lan-rtt-ms=60000", f"--lan-hub={place}"]
-    with start([PROGRAM, "--regions=1", *lan]) as process, ExitStack() as stack:
-        [region] = Wan(process).regions
+    shape = ["--machines=2", "--sites=2", "--lan-rtt-ms=60000", f"--lan-hub={place}"]
+    with lan(*shape) as (region, run):
         machines = region["machines"]
         callers = {f"site {n}": site for n, site in enumerate(region["sites"])}
         callers["machine 0"] = machines[0]
-        for machine in machines:
-            sink = stack.enter_context(start([*machine["enter"], sys.executable, "-c", SINK]))
-            stack.callback(sink.kill)
-            sink.stdout.readline()
         calls = {
-            (name, number): stack.enter_context(
-                start([*host["enter"], sys.executable, "-c", SOURCE, to["lan_address"], "1", "5"])
-            )
+            (name, number): run(host, SOURCE, to["lan_address"], "1", "5")
             for name, host in callers.items()
             for number, to in enumerate(machines)
             if host is not to
