@@ -39,6 +39,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [mixtures](mixtures.md) | Mixtures of experts, with a router's bias at each site |
 | [closing-version](closing-version.md) | How a run ends, so that its export holds the last work |
 | [round-length](round-length.md) | How many steps a regional round has |
+| [clocked-rounds](clocked-rounds.md) | Rounds that overlap, and a hub that chooses their length and bits |
 | [beat](beat.md) | Making versions less often as the learning rate decays |
 
 ## What work weighs

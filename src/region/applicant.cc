@@ -84,10 +84,12 @@ Result<Applicant> ReadHello(const proto::Hello& hello, const Identity& credentia
     return Refuse("a site may await the verdicts on at most {} deltas", kMostAwaited);
   }
   for (const proto::DeltaId& delta : hello.awaits()) applicant.awaits.push_back(FromProto(delta));
-  if (hello.newest().refusal().size() > kLongestRefusalBytes) {
-    return Refuse("the hello's refusal has over {} bytes", kLongestRefusalBytes);
+  if (hello.has_refused_before()) applicant.newest.push_back(hello.refused_before());
+  if (hello.has_newest()) applicant.newest.push_back(hello.newest());
+  for (const proto::NewestUpdate& update : applicant.newest) {
+    if (update.refusal().size() > kLongestRefusalBytes)
+      return Refuse("the hello's refusal has over {} bytes", kLongestRefusalBytes);
   }
-  if (hello.has_newest()) applicant.newest = hello.newest();
   if (hello.has_newest_seen()) applicant.newest_seen = FromProto(hello.newest_seen());
   if (hello.has_weights() && hello.ranks() == 1) applicant.weights = FromProto(hello.weights());
   if (hello.has_portions_of()) {

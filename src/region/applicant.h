@@ -37,7 +37,7 @@ struct Applicant {
   std::uint64_t last_receipt = 0;
   std::vector<DeltaId> awaits;
   proto::Unanswered unanswered;
-  std::optional<proto::NewestUpdate> newest;
+  std::vector<proto::NewestUpdate> newest;  // With Hello::refused_before.
   std::uint64_t incarnation = 0;
   std::optional<RegionalLabel> portions_of;
   Portions held_portions;

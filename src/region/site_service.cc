@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "base/digest.h"
 #include "region/head/region.h"
+#include "region/idle_cores.h"
 #include "region/stripe_service.h"
 
 namespace headwater::regional {
@@ -19,6 +20,7 @@ namespace {
 // Region::Advance looks at every connection. Leaving this long for each between two calls keeps it
 // to a small share of a core, however many messages come.
 constexpr Duration kPauseForAConnection = std::chrono::microseconds(4);
+constexpr Duration kMeasureCoresEvery = std::chrono::seconds(1);
 
 // Sockets, the clock and passes over the vectors have threads of their own, so that heartbeats and
 // removals never wait for a fold. mutex_ is held while stripe 0 takes its own, never the reverse.
@@ -154,7 +156,13 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
 
   void KeepTime() {
     std::unique_lock lock(mutex_);
+    IdleCores cores;
+    Instant measure_at;
     while (!stopping_) {
+      if (Clock::now() >= measure_at) {
+        region_.SetIdleCores(cores.Share());
+        measure_at = Clock::now() + kMeasureCoresEvery;
+      }
       if (const Instant now = Clock::now(); now >= wake_) {
         wake_ = Advance(now);
         WakeIfChanged();

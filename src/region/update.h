@@ -83,6 +83,7 @@ struct SiteUpdate {
   std::uint64_t tokens = 0;
   std::uint64_t steps = 0;
   std::uint64_t base_version = 0;
+  std::uint64_t last_reset = 0;  // As in proto::Offer.
   double step_s = 1;
   Throughput claimed;  // The Meter may have lowered the other figures.
   double noise = 0;    // As in proto::Offer.

@@ -287,5 +287,16 @@ TEST_F(SessionTest, StartsAgainWhenAnotherRankRestartsAndLetsTheHubRefuseItsPart
   EXPECT_EQ(session_.reset_due(), 41);
 }
 
+TEST_F(SessionTest, TakesAPeersRefusalOfTheFirstOfTwoUpdatesInFlight) {
+  Upload();
+  Upload();
+  Connect("hub_nonce: 2");
+  session_.OnPeers(Text{"updates { credited_by: 1 refusal: 'NaN' }"});
+  session_.OnPast(Text{"complete: true"});
+  EXPECT_THAT(TakeFates(), ElementsAre("1-1 refused_update", "2-2 refused_closed"));
+  EXPECT_EQ(session_.reset_due(), 1);
+  EXPECT_EQ(session_.Hello().refused_before().refusal(), "NaN");
+}
+
 }  // namespace
 }  // namespace headwater

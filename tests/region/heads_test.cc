@@ -51,7 +51,7 @@ TEST(Heads, OneThatWasGrantedALaterIncarnationThanItPromisedFoldsNoMoreOfThatWor
   site.SendAll(1);
   EXPECT_THAT(site.Await(proto::ToSite::kReceipt).value().receipt().refusal(),
               HasSubstr("replaced"));
-  EXPECT_EQ(site.Offer(2).incarnation(), 2);
+  EXPECT_EQ(site.Offer(2, /*last_reset=*/1).incarnation(), 2);
   site.SendAll(1);
   EXPECT_TRUE(site.Await(proto::ToSite::kReceipt).value().receipt().has_delta());
 }

@@ -82,7 +82,9 @@ TEST_F(OpenDeltaTest, WorkAgesSoonerWhereDeltasAreJudgedLate) {
 TEST_F(OpenDeltaTest, FarOlderWorkIsRefusedAndBookedWithTheNextDelta) {
   EXPECT_THAT(Round({UpdateOf("hung", 12)}, 88)[0].refusal, HasSubstr("stale"));
   EXPECT_FALSE(delta_.base());
-  Round({UpdateOf("hung", 88)}, 88);
+  SiteUpdate fresh = UpdateOf("hung", 88);
+  fresh.last_reset = 1;
+  Round({fresh}, 88);
   EXPECT_THAT(delta_.Close(50).tally.refused_tokens(), testing::ElementsAre(100, 0));
 }
 

@@ -153,5 +153,14 @@ TEST(ReceiptBook, ForgetsASessionOnlyAfterThousandsOfOthers) {
   EXPECT_FALSE(visit(1));
 }
 
+TEST(ReceiptBook, TellsThePastToASiteThatAlwaysHasAnUpdateInFlight) {
+  ReceiptBook book(0);
+  book.Connect(kRank);
+  book.Taken({.site = kRank.name, .sources = {{kSession, 1}}});
+  book.Grant(1);
+  const std::vector<proto::ToSite> due = book.TakeDue(kRank, {}, /*has_peers=*/true);
+  EXPECT_TRUE(std::ranges::any_of(due, &proto::ToSite::has_past));
+}
+
 }  // namespace
 }  // namespace headwater::regional

@@ -148,7 +148,7 @@ TEST(Rounds, KeepTheirLengthWhileOneSitesLinkIsTooSlowForAModelAStep) {
 TEST(Rounds, HaveTheirFullLengthForAWhileAfterModelsHaveBackedUp) {
   Clockwork region({400ms, 400ms}, 20ms, 1000, /*quick=*/true);
   region.RunFor(40s);
-  region.rounds.SpareLinks();
+  region.rounds.plan().SpareLinks();
   region.closes.clear();
   region.RunFor(8s);
   EXPECT_LE(region.closes.size(), 6);
@@ -299,6 +299,84 @@ TEST(Rounds, ASiteThatMakesNoStepIsHungAndASlowOneIsNot) {
   work.sites[0].paused = false;
   work.RunFor(2s);
   EXPECT_FALSE(work.rounds.hung(0));
+}
+
+TEST(Rounds, KeepTheirLengthWhileUploadsOverlapTheNextCalls) {
+  Clockwork region(std::vector<Duration>(12, 400ms), 1500ms);
+  region.RunFor(16s);  // The first rounds learn how long an upload takes.
+  for (auto& site : region.sites) site.delivered = 0;
+  region.RunFor(160s);
+  for (const auto& site : region.sites) EXPECT_NEAR(site.delivered, 100, 2);
+}
+
+TEST(Rounds, OnThinLinksHaveOneStepOnlyWithIdleCoresAndRoomOnTheLinks) {
+  Clockwork region(std::vector<Duration>(12, 400ms), 0ms, 1000, /*quick=*/true);
+  const auto steps_an_update = [&](Duration transfer, double idle_cores) {
+    region.transfer = transfer;
+    region.rounds.plan().SetIdleCores(idle_cores);
+    region.RunFor(40s);
+    const int before = region.sites[0].delivered;
+    region.RunFor(40s);
+    return 100.0 / (region.sites[0].delivered - before);
+  };
+  EXPECT_NEAR(steps_an_update(250ms, 0.2), 4, 0.2);
+  EXPECT_TRUE(region.rounds.plan().thin());
+  EXPECT_NEAR(steps_an_update(250ms, 0.6), 1, 0.02);
+  EXPECT_NEAR(steps_an_update(250ms, 0.2), 1, 0.02);
+  EXPECT_NEAR(steps_an_update(250ms, 0), 4, 0.2);
+  EXPECT_NEAR(steps_an_update(600ms, 0.6), 4, 0.2);
+  EXPECT_NEAR(steps_an_update(20ms, 0), 1, 0.02);
+  EXPECT_FALSE(region.rounds.plan().thin());
+}
+
+// Site 0 has delivered two updates, and the round has closed with the first.
+class TwoInFlight : public testing::Test {
+ protected:
+  void SetUp() override {
+    rounds_.SetCredit(8);
+    for (const SiteId site : {0, 1}) {
+      rounds_.Enter(site, now_);
+      rounds_.Pace(site, 1s);
+    }
+    for (const Duration wait : {0s, 1s}) {
+      ASSERT_THAT(rounds_.Advance(now_ += wait).calls, testing::Contains(0));
+      rounds_.Offered(0, now_);
+      ASSERT_THAT(rounds_.Advance(now_).credits, testing::ElementsAre(0));
+      rounds_.Delivered(0, now_);
+    }
+    ASSERT_THAT(NextClose(), testing::ElementsAre(0));
+  }
+
+  std::vector<SiteId> NextClose() {
+    const Rounds::Effects effects = rounds_.Advance(now_ += 1100ms);
+    calls_ = effects.calls;
+    return effects.close.value().deliveries;
+  }
+
+  Rounds rounds_{1};
+  Instant now_ = Instant() + 1000h;
+  std::vector<SiteId> calls_;
+};
+
+TEST_F(TwoInFlight, TheSecondJoinsTheNextRoundAndNoThirdIsCalledBeforeTheFold) {
+  EXPECT_TRUE(calls_.empty());
+  EXPECT_TRUE(rounds_.Advance(now_ += 10s).calls.empty());
+  rounds_.Folded(now_);
+  EXPECT_THAT(NextClose(), testing::ElementsAre(0));
+  EXPECT_THAT(calls_, testing::ElementsAre(0));
+}
+
+TEST_F(TwoInFlight, TheSecondWaitsUntilTheFirstIsReleased) {
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_TRUE(rounds_.Hold(0));
+    rounds_.Folded(now_);
+    EXPECT_TRUE(NextClose().empty());
+    EXPECT_TRUE(calls_.empty());
+  }
+  rounds_.Release(0);
+  EXPECT_TRUE(rounds_.Advance(now_).calls.empty());
+  rounds_.Folded(now_);
+  EXPECT_THAT(NextClose(), testing::ElementsAre(0));
 }
 
 }  // namespace

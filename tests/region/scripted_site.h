@@ -23,12 +23,14 @@ class ScriptedSite {
     static_cast<void>(Run(channel_->Write(message, body)));
   }
 
-  // Skips other frames. Empty if the hub closes the connection first.
+  // Skips other frames, but keeps a Call for later. Empty if the hub closes the connection first.
   std::optional<proto::ToSite> Await(proto::ToSite::KindCase kind) {
     proto::ToSite message;
     Bytes body;
+    if (kind == proto::ToSite::kCall && call_) return std::exchange(call_, std::nullopt);
     while (Run(channel_->Read(message, body)).ok()) {
       if (message.kind_case() == kind) return message;
+      if (message.has_call()) call_ = message;
     }
     return std::nullopt;
   }
@@ -72,10 +74,11 @@ class ScriptedSite {
   }
 
   // Waits for a call, answers it, and waits for credit.
-  proto::Credit Offer(std::uint64_t update) {
+  proto::Credit Offer(std::uint64_t update, std::uint64_t last_reset = 0) {
     EXPECT_TRUE(Await(proto::ToSite::kCall));
     proto::FromSite message;
     message.mutable_offer()->set_update(update);
+    message.mutable_offer()->set_last_reset(last_reset);
     message.mutable_offer()->set_tokens(10);
     message.mutable_offer()->set_steps(1);
     Send(message);
@@ -123,6 +126,7 @@ class ScriptedSite {
   const Layout& layout_;
   StripeId stripe_;
   Range values_;
+  std::optional<proto::ToSite> call_;
   asio::io_context io_;
   std::shared_ptr<Channel> channel_;
 };

@@ -63,7 +63,8 @@ TEST(Stripes, PoisonInOnePartKeepsAllPartsOut) {
   std::uint64_t update = 0;
   for (const float value : {std::nanf(""), 1e30F, 1.0F}) {
     site.data->AwaitVector();
-    site.control.Offer(++update);
+    const std::uint64_t last_reset = update++;
+    site.control.Offer(update, last_reset);
     site.control.SendAll(1);
     site.data->SendAll(value);
     EXPECT_EQ(site.control.Await(proto::ToSite::kReceipt).value().receipt().has_delta(),

@@ -40,11 +40,12 @@ class Crew {
         ++sites[id].steps;
       }
       now_ += 1s;
-      for (const SiteId id : rounds.Advance(now_).calls) rounds.Offered(id, now_);
-      Rounds::Effects effects = rounds.Advance(now_);
-      for (const SiteId id : effects.credits) rounds.Delivered(id, now_);
-      if (!effects.close) effects = rounds.Advance(now_);
-      if (effects.close) Fold(effects.close->deliveries);
+      Advance();
+      for (const SiteId id : std::exchange(called_, {})) {
+        if (rounds.seated(id)) rounds.Offered(id, now_);
+      }
+      Advance();
+      Advance();
     }
   }
 
@@ -52,6 +53,13 @@ class Crew {
   std::vector<Site> sites;
 
  private:
+  void Advance() {
+    const Rounds::Effects effects = rounds.Advance(now_);
+    called_.insert(called_.end(), effects.calls.begin(), effects.calls.end());
+    for (const SiteId id : effects.credits) rounds.Delivered(id, now_);
+    if (effects.close) Fold(effects.close->deliveries);
+  }
+
   void Fold(const std::vector<SiteId>& deliveries) {
     std::vector<SiteUpdate> updates;
     for (const SiteId id : deliveries) {
@@ -84,6 +92,7 @@ class Crew {
   RegionalModel model_{ClusterConfig(), 1, [](const std::string&) { return true; }};
   Suspects suspects_{rounds, model_};
   Instant now_ = Instant() + 1000h;
+  std::vector<SiteId> called_;  // They answer after their next step.
   int step_ = 0;
   std::uint64_t updates_ = 0;
 };

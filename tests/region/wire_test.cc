@@ -165,5 +165,47 @@ TEST(Wire, ABrokenRuleClosesThatConnectionOnly) {
   EXPECT_TRUE(Eventually([&] { return bystander.Step(), hub->view().open_base.has_value(); }));
 }
 
+// The site's first update is in, and the hub folds nothing until it is released.
+void DeliverUnfolded(TestHub& hub, ScriptedSite& site, float value) {
+  hub.Begin(1);
+  site.Greet("site", 1);
+  site.Offer(1);
+  hub->Hold();
+  site.SendAll(value);
+}
+
+TEST(Wire, AnUpdateOnTopOfARefusedOneIsRefusedUntilItsSiteIsReset) {
+  TestHub hub;
+  ScriptedSite site(hub);
+  DeliverUnfolded(hub, site, 1e30F);
+  site.Offer(2);
+  site.SendAll(1);
+  hub->Release();
+  const auto receipt = [&] { return site.Await(proto::ToSite::kReceipt).value().receipt(); };
+  EXPECT_THAT(receipt().refusal(), testing::HasSubstr("huge"));
+  EXPECT_THAT(receipt().refusal(), testing::HasSubstr("on top of"));
+  site.Offer(3, /*last_reset=*/2);
+  site.SendAll(1);
+  EXPECT_TRUE(receipt().has_delta());
+}
+
+TEST(Wire, AFaultyOffersRefusalComesAfterTheReceiptOfTheUpdateBefore) {
+  TestHub hub;
+  ScriptedSite site(hub);
+  DeliverUnfolded(hub, site, 1);
+  ASSERT_TRUE(site.Await(proto::ToSite::kCall));
+  proto::FromSite message;
+  message.mutable_offer()->set_update(2);
+  message.mutable_offer()->set_steps(kMostSteps + 1);
+  site.Send(message);
+  ASSERT_TRUE(site.Await(proto::ToSite::kHeartbeat));
+  hub->Release();
+  for (const std::uint64_t update : {1, 2}) {
+    const proto::Receipt receipt = site.Await(proto::ToSite::kReceipt).value().receipt();
+    EXPECT_EQ(receipt.last_update(), update);
+    EXPECT_EQ(receipt.has_delta(), update == 1);
+  }
+}
+
 }  // namespace
 }  // namespace headwater::regional

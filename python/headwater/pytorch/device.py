@@ -158,8 +158,14 @@ class DeviceWeights:
         state = rows_of(self._packed.state, slice(size))
         counts = range(MOST_FUSED_UPDATES + 1)
         codes = functools.partial(Blocks.random, size, device=self._device)
-        for plain, bits in ((passes.seal, update_bits), (passes.merge, model_bits)):
-            forms = ((state, [codes(update_bits) for _ in range(n)], codes(bits)) for n in counts)
+        # A hub with the default width sends fewer bits while its links are the limit.
+        model_widths = [4, 2] if model_bits == 4 else [model_bits]
+        for plain, widths in ((passes.seal, [update_bits]), (passes.merge, model_widths)):
+            forms = (
+                (state, [codes(update_bits) for _ in range(n)], codes(bits))
+                for bits in widths
+                for n in counts
+            )
             self._fused[plain] = Fused(plain, forms)
 
     @_whole

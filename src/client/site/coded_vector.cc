@@ -97,12 +97,12 @@ Status CodedVector::PutChunk(Range& left, const proto::Chunk& chunk, ByteView bo
 
 std::shared_ptr<CodedVector> CodedVectorPool::Get(Codec codec) {
   std::unique_ptr<CodedVector> vector;
-  if (const std::scoped_lock lock(mutex_);
-      !spares_.empty() && spares_.back()->codec().bits == codec.bits) {
+  if (const std::scoped_lock lock(mutex_); !spares_.empty() && codec.bits != kLossless.bits) {
     vector = std::move(spares_.back());
     spares_.pop_back();
   }
-  if (!vector) vector = std::make_unique<CodedVector>(runs_, parameter_values_, codec, seams_);
+  if (!vector || vector->codec().bits != codec.bits)
+    vector = std::make_unique<CodedVector>(runs_, parameter_values_, codec, seams_);
   return {vector.release(),
           [this](CodedVector* used) { Return(std::unique_ptr<CodedVector>(used)); }};
 }

@@ -4,6 +4,7 @@
 
 #include "base/convert.h"
 #include "base/try.h"
+#include "numeric/thin_models.h"
 
 namespace headwater {
 namespace {
@@ -278,7 +279,9 @@ Status Exchange::OnModel(const proto::Model& model) {
     download_.emplace(model, partial_->codes(), partial_->ValuesOf(model.portion()));
   } else {
     const auto bits = With([](const View& view) { return view.session.model_bits(); });
-    download_.emplace(model, weights_.RoomForModel({static_cast<double>(bits)}), parts().values);
+    download_.emplace(
+        model, weights_.RoomForModel({static_cast<double>(model.thin() ? kThinModelBits : bits)}),
+        parts().values);
   }
   return {};
 }

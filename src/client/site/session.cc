@@ -29,6 +29,8 @@ proto::Hello Session::Hello() const {
     hello.clear_weights();
   }
   if (newest_offer_) *hello.mutable_newest() = newest_news_;
+  if (earlier_news_ && !earlier_news_->refusal().empty())
+    *hello.mutable_refused_before() = *earlier_news_;
   fates_.Describe(hello);
   return hello;
 }
@@ -79,13 +81,16 @@ void Session::OnPeers(const proto::NewestUpdates& peers) {
   for (const proto::NewestUpdate& peer : peers.updates()) {
     if (peer.refusal().empty()) continue;
     const Start start(peer.last_reset(), peer.steps_before());
-    if (is_own(peer) && fates_.unheard(updates_)) {
+    const bool is_earlier =
+        earlier_news_ && start == Start(earlier_news_->last_reset(), earlier_news_->steps_before());
+    const std::uint64_t update = updates_ - (is_earlier ? 1 : 0);
+    if ((is_own(peer) || is_earlier) && fates_.unheard(update)) {
       proto::Receipt receipt;
-      receipt.set_first_update(updates_);
-      receipt.set_last_update(updates_);
+      receipt.set_first_update(update);
+      receipt.set_last_update(update);
       receipt.set_refusal(peer.refusal());
       TakeReceipt(receipt);
-      abandoned_ = updates_;
+      abandoned_ = std::max(abandoned_, update);
     } else if (heard_of_ < start) {
       heard_of_ = start;
       fates_.OnPeersRefused(peer.refusal());
@@ -158,6 +163,7 @@ bool Session::OnPlan() {
 
 std::uint64_t Session::BeginSeal(const Work& work) {
   if (untaken_) DropNewest("the loop sealed another before the hub had taken it");
+  if (newest_offer_) earlier_news_ = newest_news_;
   proto::Offer& offer = newest_offer_.emplace();
   offer.set_update(++updates_);
   offer.set_tokens(work.tokens);
@@ -221,6 +227,7 @@ Status Session::OnReceipt(const proto::Receipt& receipt) {
 void Session::TakeReceipt(const proto::Receipt& receipt) {
   const std::uint64_t last = receipt.last_update();
   if (last == updates_) newest_news_.set_refusal(receipt.refusal());
+  if (last + 1 == updates_ && earlier_news_) earlier_news_->set_refusal(receipt.refusal());
   if (!receipt.has_delta()) last_refused_ = std::max(last_refused_, last);
   if (last == updates_) untaken_.reset();
   fates_.OnReceipt(receipt);

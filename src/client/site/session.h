@@ -145,8 +145,9 @@ class Session {
   // The newest update, until the hub is known to have it. No other is sealed meanwhile.
   std::optional<proto::Offer> untaken_;
   std::optional<proto::Offer> newest_offer_;
-  proto::NewestUpdate newest_news_;  // Of that one.
-  std::optional<Start> heard_of_;    // The site's newest update, also if this rank has no part.
+  proto::NewestUpdate newest_news_;                  // Of that one.
+  std::optional<proto::NewestUpdate> earlier_news_;  // Of the one before.
+  std::optional<Start> heard_of_;  // The site's newest update, also if this rank has no part.
   bool sealing_ = false;
   bool awaits_credit_ = false;
   std::uint64_t settled_ = 0;

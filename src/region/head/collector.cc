@@ -67,17 +67,27 @@ Status Collector::OnOffer(const Roster::Place& place, const proto::Offer& offer,
     }
   }
   if (!exchange.answered()) return {};
-  if (!exchange.due().empty()) {
-    const std::string fault = exchange.Fault();
-    if (fault.empty()) {
-      rounds_.Offered(site, now);
-      return {};
-    }
-    RefuseUnseen(*place.site, fault, now);
+  if (exchange.due().empty()) {
+    rounds_.Passed(site);
+    EndExchange(site);
+  } else if (exchange.Fault().empty()) {
+    rounds_.Offered(site, now);
+  } else {
+    faulty_.insert(site);
+    RefuseFaulty(now);
   }
-  rounds_.Passed(site);
-  EndExchange(site);
   return {};
+}
+
+void Collector::RefuseFaulty(Instant now) {
+  std::erase_if(faulty_, [&](SiteId id) {
+    const SiteEntry& site = roster_.sites().at(id);
+    if (mail_.book().has_unsettled(site.name)) return false;
+    RefuseUnseen(site, exchanges_.at(id).Fault(), now);
+    rounds_.Passed(id);
+    EndExchange(id);
+    return true;
+  });
 }
 
 void Collector::RefuseUnseen(const SiteEntry& site, const std::string& reason, Instant now) {
@@ -116,7 +126,7 @@ void Collector::OnUploaded(const Roster::Place& place, const Squares& squares, I
   Exchange& exchange = exchanges_.at(site);
   exchange.Stage(place.rank->hello.rank, squares);
   if (!exchange.due().empty()) return;
-  SiteUpdate& update = delivered_[site] = exchange.update();
+  SiteUpdate& update = delivered_.emplace(site, exchange.update())->second;
   if (update.step_s == 0) update.step_s = ToSeconds(rounds_.typical_step());
   meter_.Count(update, now);
   update.step_s = std::clamp(update.step_s, kShortestStepSeconds, kLongestStepSeconds);
@@ -139,7 +149,7 @@ std::vector<SiteUpdate> Collector::Collect(const std::vector<SiteId>& deliveries
   std::vector<SiteUpdate> updates;
   updates.reserve(deliveries.size());
   for (const SiteId site : deliveries) {
-    updates.push_back(std::move(delivered_.extract(site).mapped()));
+    updates.push_back(std::move(delivered_.extract(delivered_.lower_bound(site)).mapped()));
   }
   return updates;
 }
@@ -164,6 +174,7 @@ void Collector::OnRemoved(SiteId site) {
   if (const auto exchange = exchanges_.extract(site); exchange && exchange.mapped().id() != 0) {
     stripes_.Drop(exchange.mapped().id());
   }
+  faulty_.erase(site);
   rounds_.Exit(site);
 }
 

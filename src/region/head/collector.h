@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -40,6 +41,8 @@ class Collector {
   // `period_s` is as in proto::Call.
   void Call(SiteEntry& site, const std::shared_ptr<const Layout>& layout, double period_s);
   Status OnOffer(const Roster::Place& place, const proto::Offer& offer, Instant now);
+  // Refuses each faulty offer once its site's earlier updates have their receipts.
+  void RefuseFaulty(Instant now);
   void Credit(const SiteEntry& site);
   void OnUploaded(const Roster::Place& place, const Squares& squares, Instant now);
   std::vector<SiteUpdate> Collect(const std::vector<SiteId>& deliveries);
@@ -62,7 +65,8 @@ class Collector {
   Meter& meter_;
 
   std::map<SiteId, Exchange> exchanges_;
-  std::map<SiteId, SiteUpdate> delivered_;
+  std::multimap<SiteId, SiteUpdate> delivered_;  // A site's are in order.
+  std::set<SiteId> faulty_;                      // Their offers are yet to be refused.
 };
 
 }  // namespace headwater::regional

@@ -42,6 +42,7 @@ bool Exchange::Offer(const Applicant& rank, const proto::Offer& offer) {
     counted_rank_ = rank.rank;
     update_.fp32_tensors = rank.fp32_tensors;
     update_.step_s = offer.step_seconds();
+    update_.last_reset = offer.last_reset();
     update_.noise = offer.noise();
     update_.unit = UnitNumbered(offer.unit());
     update_.batches.assign(

@@ -29,9 +29,9 @@ void Mail::Introduce(const SiteEntry& site) {
   proto::ToSite message;
   std::set<std::string> told;  // Most ranks know the same.
   for (const auto& [index, rank] : site.ranks) {
-    const std::optional<proto::NewestUpdate>& newest = rank.hello.newest;
-    if (newest && told.insert(newest->SerializeAsString()).second) {
-      *message.mutable_peers()->add_updates() = *newest;
+    for (const proto::NewestUpdate& update : rank.hello.newest) {
+      if (told.insert(update.SerializeAsString()).second)
+        *message.mutable_peers()->add_updates() = update;
     }
   }
   for (const auto& [index, rank] : site.ranks) {

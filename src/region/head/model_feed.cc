@@ -36,8 +36,8 @@ void ModelFeed::Publish(const Publication& publication, std::vector<std::string>
   }
   const std::size_t kept = publication.difference ? DifferencesToKeep() - 1 : 0;
   while (recent_.size() > kept) DropOldest();
-  recent_.push_back(
-      {publication.label, std::move(list), publication.difference, publication.digest});
+  recent_.push_back({publication.label, std::move(list), publication.difference, publication.thin,
+                     publication.digest});
   // A copy must leave time to send it before the differences after it are gone.
   if (copy_ && (Find(*copy_) == nullptr || round() - *copy_ >= kDifferences / 2)) DropCopy();
 }
@@ -164,6 +164,7 @@ proto::Model ModelFeed::Begin(Follower& follower, const Choice& choice) const {
   const Published& model = *choice.model;
   follower.sending = model.label.round;
   proto::Model header = HeaderOf(choice.kind, model.label);
+  header.set_thin(model.thin);
   header.set_held_portions(static_cast<std::uint32_t>(follower.portions.to_ulong()));
   if (choice.kind == proto::Model::OWN && follower.earlier) {
     header.set_base_round(follower.earlier->held.round);

@@ -76,6 +76,7 @@ class ModelFeed {
     RegionalLabel label;
     Members members;  // The same list for as long as nobody comes or goes.
     bool difference = false;
+    bool thin = false;
     std::optional<Digest> digest;
     std::vector<Giver> givers;
   };

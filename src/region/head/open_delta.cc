@@ -16,6 +16,7 @@ namespace headwater::regional {
 namespace {
 
 constexpr const char* kReplaced = "the region's model was replaced";
+constexpr const char* kFollowsRefused = "it was trained on top of an update that was refused";
 constexpr double kLongRounds = 16;
 constexpr double kFarSteps = 128;
 // What a site did in an outage counts for this many steps, if the outage ended without it.
@@ -87,6 +88,7 @@ std::vector<std::optional<OpenDelta::Weighted>> OpenDelta::Enter(
   auto refusal = refusals.begin();
   for (const SiteUpdate& update : updates) {
     Entry& entry = round_.emplace_back(Entry{update, std::move(*refusal++)});
+    if (FollowsRefused(update)) entry.refusal = kFollowsRefused;
     if (entry.refusal.empty()) Age(entry, version);
     if (entry.update.layout != layout_ || entry.update.incarnation < incarnation_) {
       entry.refusal = kReplaced;
@@ -109,9 +111,16 @@ std::vector<std::optional<OpenDelta::Weighted>> OpenDelta::Enter(
   return weighted;
 }
 
+// Such an update also holds what the refused one's codes left out.
+bool OpenDelta::FollowsRefused(const SiteUpdate& update) const {
+  const auto refused = refused_.find(update.site);
+  return refused != refused_.end() &&
+         refused->second == std::pair(update.sources.at(0).session, update.last_reset);
+}
+
 std::vector<bool> OpenDelta::FindSuspects(std::span<const SiteUpdate> updates, Instant now) const {
   const auto is_sound = [this](const SiteUpdate& update) {
-    return update.squares.finite && update.layout == layout_;
+    return update.squares.finite && update.layout == layout_ && !FollowsRefused(update);
   };
   std::vector<Contribution> sound;
   for (const SiteUpdate& update : updates) {
@@ -230,6 +239,7 @@ ClosedDelta& OpenDelta::Open(std::uint64_t version) {
 
 UpdateOutcome OpenDelta::Take(const Entry& entry, double scale, std::uint64_t version) {
   const SiteUpdate& update = entry.update;
+  refused_.erase(update.site);
   ClosedDelta& open = Open(version);
   if (entry.age) {
     std::uint64_t& least = open.rebased.try_emplace(update.base_version, *entry.age).first->second;
@@ -259,6 +269,7 @@ UpdateOutcome OpenDelta::Take(const Entry& entry, double scale, std::uint64_t ve
 }
 
 UpdateOutcome OpenDelta::Refuse(const SiteUpdate& update, std::string reason) {
+  refused_[update.site] = {update.sources.at(0).session, update.last_reset};
   tally_.AddRefused(LaunchOf(update), update.sources.at(0).update,
                     Countable(update) ? update.tokens : 0);
   return {.site = update.site,

@@ -88,6 +88,7 @@ class OpenDelta {
     double share = 0;  // That they have had.
   };
 
+  [[nodiscard]] bool FollowsRefused(const SiteUpdate& update) const;
   [[nodiscard]] bool IsLong(const SiteUpdate& update) const;
   [[nodiscard]] bool Rejoins(const SiteUpdate& update, Instant now) const;
   [[nodiscard]] bool AwaitsPeers(const SiteUpdate& update, std::span<const SiteUpdate> all) const;
@@ -111,6 +112,8 @@ class OpenDelta {
   Weigher weigher_;
   StepCount step_count_;
   std::vector<Entry> round_;
+  // The session and last_reset of each site whose last update was refused.
+  std::map<std::string, std::pair<std::uint64_t, std::uint64_t>> refused_;
   std::set<std::string> last_was_long_;  // Sites.
   std::optional<Return> return_;         // The last.
   MissedOutage missed_;

@@ -28,6 +28,7 @@ bool ReceiptBook::Connect(const Applicant& rank) {
   std::erase_if(session.awaits, [this](const DeltaId& delta) { return delta.region != region_; });
   session.knows_past = session.has_heard_past = false;
   session.told_after.reset();
+  session.taken_before = intakes_.contains(rank.name) ? intakes_.at(rank.name).taken : 0;
   NoteIncarnation(rank.incarnation);
   return !is_new;
 }
@@ -54,6 +55,7 @@ void ReceiptBook::Offered(std::uint64_t session) {
 void ReceiptBook::Taken(const SiteUpdate& update) {
   for (const UpdateSource& source : update.sources)
     sessions_.at(source.session).taken = source.update;
+  ++intakes_[update.site].taken;
   ++intakes_[update.site].unsettled;
 }
 
@@ -95,7 +97,8 @@ bool ReceiptBook::IntakeIsJudged(const Applicant& rank, const Books& books) {
   std::optional<std::uint64_t>& last = sessions_.at(rank.session).told_after;
   const auto found = intakes_.find(rank.name);
   const Intake intake = found == intakes_.end() ? Intake() : found->second;
-  if (!last && intake.unsettled == 0) last = intake.last_sequence;
+  if (!last && intake.taken - intake.unsettled >= sessions_.at(rank.session).taken_before)
+    last = intake.last_sequence;
   return last && incarnation_ != 0 && (*last == 0 || books.Lookup({region_, incarnation_, *last}));
 }
 

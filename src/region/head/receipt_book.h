@@ -78,6 +78,7 @@ class ReceiptBook {
     std::uint64_t taken = 0;
     std::deque<Entry> entries;
     std::set<DeltaId> awaits;
+    std::uint64_t taken_before = 0;  // Intake::taken, when the rank came.
     // It is told its past once this delta is judged. Zero if no delta need be.
     std::optional<std::uint64_t> told_after;
     bool has_heard_past = false;
@@ -85,6 +86,7 @@ class ReceiptBook {
   };
   // The updates that this hub has taken from a site, in any launch.
   struct Intake {
+    std::uint64_t taken = 0;
     std::uint64_t unsettled = 0;
     std::uint64_t last_sequence = 0;
   };

@@ -20,6 +20,7 @@ using Pass = proto::RegionPass;
 Region::Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_nonce,
                RegionDriver& driver)
     : codec_{static_cast<double>(config.lan_bits)},
+      may_thin_(config.model_bits == ClusterConfig().model_bits),
       takeover_(config.regions[self].machines.size() > config.stripes
                     ? std::optional(config.takeover)
                     : std::nullopt),
@@ -251,6 +252,7 @@ void Region::RunRounds(Instant now) {
     model_due_ = false;
     rounds_.WantModel();
   }
+  collector_.RefuseFaulty(now);
   const Rounds::Effects effects = rounds_.Advance(now);
   const double period_s =
       run_.period_s > 0 ? std::max(run_.period_s, ToSeconds(rounds_.length())) : 0;
@@ -277,7 +279,8 @@ void Region::Gather(std::vector<SiteUpdate> updates, Instant now) {
 
 void Region::Fold(std::vector<SiteUpdate> updates, double seconds, Instant closed_at) {
   passes_.Add({[this, updates = std::move(updates), seconds, closed_at] {
-                 return model_.Fold(updates, seconds, closed_at);
+                 return model_.Fold(updates, seconds, closed_at,
+                                    may_thin_ && rounds_.plan().thin());
                },
                [this, seconds](const Pass& pass, Instant now) {
                  spdlog::debug("round {} took {:.3f} s", pass.round(), seconds);
@@ -322,7 +325,7 @@ void Region::OnPublished(const Publication& publication) {
   for (const SiteId id : redial)
     membership_.Remove(id, "removed", "the region's model was replaced");
   feed_.Publish(publication, std::move(members));
-  if (feed_.backed_up()) rounds_.SpareLinks();
+  if (feed_.backed_up()) rounds_.plan().SpareLinks();
 }
 
 void Region::OnUploaded(ConnectionId connection, const Squares& squares, Instant now) {

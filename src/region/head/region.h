@@ -58,6 +58,8 @@ class Region : private Membership::Listener {
 
   // As in SiteService.
   void SetAside(bool aside, Instant now);
+  // As in RoundPlan.
+  void SetIdleCores(double share) { rounds_.plan().SetIdleCores(share); }
 
   // Returns when to call it again at the latest.
   Instant Advance(Instant now);
@@ -88,6 +90,7 @@ class Region : private Membership::Listener {
   void OnPublished(const Publication& publication);
 
   Codec codec_;                       // Of updates.
+  bool may_thin_;                     // Whether models may have kThinModelBits.
   std::optional<Duration> takeover_;  // If the region has spares.
   RegionDriver& driver_;
   StripeGroup stripes_;

@@ -70,9 +70,12 @@ Pass RegionalModel::Gather(std::span<const SiteUpdate> updates, Instant now) {
   return pass;
 }
 
-Pass RegionalModel::Fold(std::span<const SiteUpdate> updates, double seconds, Instant now) {
+Pass RegionalModel::Fold(std::span<const SiteUpdate> updates, double seconds, Instant now,
+                         bool thin) {
   const bool has_gathered = delta_.round_has_work();
   Pass pass = Publish(Pass::FOLD);
+  pass.set_thin(thin);
+  coming_.value().thin = thin;
   Enter(updates, now, pass);
   OpenDelta::Round round = delta_.EndRound(version_.number, seconds, now);
   for (Pass::Weighted& update : *pass.mutable_updates()) {

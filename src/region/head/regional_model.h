@@ -19,6 +19,7 @@ struct Publication {
   std::shared_ptr<const Layout> layout;
   RegionalLabel label;
   bool difference = false;       // If not, sites must fetch it whole.
+  bool thin = false;             // As in proto::Model.
   std::optional<Digest> digest;  // Of P, if a site's own weights may be it.
   std::vector<UpdateOutcome> outcomes;
 };
@@ -44,7 +45,8 @@ class RegionalModel {
   proto::RegionPass Start();
   // These three require a model. Gathered updates enter it with the next Fold.
   proto::RegionPass Gather(std::span<const SiteUpdate> updates, Instant now);
-  proto::RegionPass Fold(std::span<const SiteUpdate> updates, double seconds, Instant now);
+  proto::RegionPass Fold(std::span<const SiteUpdate> updates, double seconds, Instant now,
+                         bool thin = false);
   [[nodiscard]] proto::RegionPass Copy() const;
   // Returns the P that the pass made, if any.
   std::optional<Publication> Finish(const proto::RegionPass& pass, const PassResult& result);

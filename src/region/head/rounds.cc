@@ -1,7 +1,7 @@
 #include "region/head/rounds.h"
 
 #include <algorithm>
-#include <cmath>
+#include <set>
 #include <utility>
 
 #include "base/check.h"
@@ -13,7 +13,7 @@ namespace {
 // Below this, a round is all overhead however small the model.
 constexpr Duration kShortestRound = std::chrono::milliseconds(10);
 // Covers a round trip and a scheduler's delay when steps are very short.
-constexpr Duration kShortestGrace = std::chrono::milliseconds(20);
+constexpr Duration kShortestUpload = std::chrono::milliseconds(20);
 constexpr int kStepsUntilHung = 4;
 constexpr Duration kShortestHang = std::chrono::seconds(10);
 // A first step may compile the model.
@@ -26,10 +26,6 @@ constexpr double kStagingBytesPerValue = 8;
 constexpr double kStagingBytes = 256 << 20;
 constexpr std::uint64_t kLeastCredit = 8;
 constexpr std::uint64_t kMostCredit = 64;
-// Rounds of one step train faster, unless their work comes out of the sites' time. This is the
-// turnaround, in steps, at which they end. journal/delay.md has the measurements.
-constexpr double kQuickUpTo = 0.25;
-constexpr double kTurnaroundSmoothing = 0.25;
 // Sites that follow the run's schedule are within about a version of each other.
 constexpr int kMostStepsHeld = 16;
 
@@ -42,7 +38,7 @@ std::uint64_t CreditFor(std::uint64_t values, double bytes_per_value) {
 
 void Rounds::SetIntake(Intake intake, Instant now) {
   if (std::exchange(intake_, intake) != Intake::kAll) return;
-  last_credit_by_ = now + std::max(kShortestLastCall, 2 * (length() + typical_transfer_));
+  last_credit_by_ = now + std::max(kShortestLastCall, 2 * (length() + upload_));
 }
 
 bool Rounds::at_rest(Instant now) const {
@@ -72,10 +68,15 @@ bool Rounds::may_upload(const Seat& seat, Instant now) const {
 
 void Rounds::Enter(SiteId site, Instant now) {
   if (seats_.empty() && !has_work_) {
-    last_deadline_ = last_close_ = opened_ = now;
+    last_deadline_ = last_close_ = now;
     typical_step_ = {};
   }
-  seats_[site].called_in = round_ - 1;
+  Seat& seat = seats_[site];
+  // It may be a site that has dialed again, whose earlier updates come first.
+  for (const Staged& update : staged_) {
+    if (seated(update.site)) continue;
+    seat.delivered_for = std::max(seat.delivered_for, update.round + held_.count(update.site));
+  }
 }
 
 void Rounds::Pace(SiteId site, Duration step) {
@@ -106,18 +107,20 @@ void Rounds::Passed(SiteId site) {
 void Rounds::Delivered(SiteId site, Instant now) {
   Seat& seat = seats_.at(site);
   HW_CHECK(seat.stage == Stage::kUploading);
-  seat.stage = Stage::kDelivered;
-  staged_.push_back(site);
-  transfers_.push_back(now - seat.offered_at);
-  seat.answered_in = now - seat.called_at;
+  seat.stage = Stage::kIdle;
+  seat.delivered_for = std::max(round_, seat.delivered_for + 1);
+  staged_.push_back({site, seat.delivered_for});
+  uploads_.push_back(seat.upload.emplace(now - seat.offered_at));
   has_work_ = true;
 }
 
 bool Rounds::Hold(SiteId site) {
   const auto seat = seats_.find(site);
   if (seat == seats_.end() || seat->second.hurried || intake_ != Intake::kAll) return false;
-  if (!held_.contains(site) && 2 * (held_.size() + 1) > credit_) return false;
-  seat->second.stage = Stage::kHeld;
+  // Each may have its site's next update behind it, and the other sites must still get credit.
+  const bool has_next = seat->second.stage == Stage::kUploading ||
+                        std::ranges::count(staged_, site, &Staged::site) > 0;
+  if (!held_.contains(site) && 2 * (held_.size() + 1) + (has_next ? 1 : 0) > credit_) return false;
   const auto rounds = static_cast<int>(round_ - held_.try_emplace(site, round_).first->second);
   return rounds < 2 || rounds * length() < kMostStepsHeld * typical_step();
 }
@@ -125,32 +128,25 @@ bool Rounds::Hold(SiteId site) {
 void Rounds::Release(SiteId site) {
   if (held_.erase(site) == 0) return;
   (folding_ ? folding_work_ : has_work_) = true;
-  const auto seat = seats_.find(site);
-  if (seat != seats_.end()) seat->second.stage = folding_ ? Stage::kFolding : Stage::kDelivered;
 }
 
 void Rounds::Folded(Instant now) {
-  if (folding_work_) FollowTurnaround(typical_transfer_ + (now - last_close_));
+  if (folding_work_) plan_.Follow({typical_step(), upload_, now - last_close_, all_keep_up()});
   folding_ = folding_work_ = false;
   in_work_ = 0;
-  opened_ = now;
-  for (auto& [site, seat] : seats_) {
-    if (seat.stage == Stage::kFolding) seat.stage = Stage::kIdle;
-  }
 }
 
-void Rounds::CutShort() { cut_short_ = typical_transfer_ < typical_step_; }
+void Rounds::CutShort() { cut_short_ = upload_ < typical_step_; }
 
 Rounds::Effects Rounds::Advance(Instant now) {
   if (std::exchange(paced_, false)) UpdateTypicalStep();
   advanced_at_ = now;
   Effects effects;
   for (auto& [site, seat] : seats_) {
-    const std::optional<Instant> time = call_time(seat);
+    const std::optional<Instant> time = call_time(site, seat);
     if (!time || *time > now) continue;
     seat.stage = Stage::kCalled;
-    seat.called_in = round_;
-    seat.called_at = now;
+    seat.called_for = seat.hurried ? round_ : next_round_of(seat);
     seat.hung_at = now + (seat.step ? std::max(kShortestHang, kStepsUntilHung * *seat.step)
                                     : kLongestFirstStep);
     effects.calls.push_back(site);
@@ -166,9 +162,9 @@ std::optional<Instant> Rounds::next_wake(Instant now) const {
     if (time && *time > now && (!wake || *time < *wake)) wake = time;
   };
   for (const auto& [site, seat] : seats_) {
-    consider(seat.stage == Stage::kCalled ? seat.hung_at : call_time(seat));
+    consider(seat.stage == Stage::kCalled ? seat.hung_at : call_time(site, seat));
   }
-  consider(end_of_grace());
+  consider(closing_time());
   return wake;
 }
 
@@ -188,36 +184,55 @@ Duration Rounds::typical_step() const {
 }
 
 Duration Rounds::length() const {
-  return std::max(kShortestRound, (quick_ ? 1 : round_steps_) * typical_step_);
+  return std::max(kShortestRound,
+                  (may_be_quick_ && plan_.quick() ? 1 : round_steps_) * typical_step_);
 }
 
-Instant Rounds::deadline() const { return std::max(opened_, last_deadline_ + length()); }
-
-Instant Rounds::end_of_grace() const {
-  return deadline() + std::max(kShortestGrace, typical_step_ + 2 * typical_transfer_);
+std::uint64_t Rounds::next_round_of(const Seat& seat) const {
+  return std::max({round_, seat.called_for + 1, seat.delivered_for + 1});
 }
 
-std::optional<Instant> Rounds::call_time(const Seat& seat) const {
-  if (seat.stage != Stage::kIdle || folding_ || !may_call(seat)) return std::nullopt;
-  if (seat.hurried) return opened_;
-  if (seat.called_in == round_) return std::nullopt;
+// Where uploads take longer than a round should, they set its length.
+Instant Rounds::deadline() const { return std::max(last_close_, last_deadline_ + length()); }
+
+// A step's slack covers seals and uneven steps. Without it, a tenth of the main job's updates
+// missed their round. But rounds that follow each other without a gap have no time to wait in.
+Instant Rounds::closing_time() const {
+  return deadline() + std::max(kShortestUpload, upload_ + (gapless() ? Duration() : typical_step_));
+}
+
+std::optional<Instant> Rounds::call_time(SiteId site, const Seat& seat) const {
+  if (seat.stage != Stage::kIdle || !may_call(seat) || held_.contains(site)) return std::nullopt;
+  if (seat.hurried) {
+    return seat.delivered_for < round_ && !folding_ ? std::optional(last_close_) : std::nullopt;
+  }
+  const std::uint64_t round = next_round_of(seat);
+  // A hub that is held up collects no more than two updates of a site.
+  if (round > round_ + (folding_ ? 0 : 1)) return std::nullopt;
   // Such a round never gets to the time of a quick site's call.
-  if (cut_short_) return opened_;
-  return deadline() - seat.step.value_or(typical_step_);
+  if (cut_short_ && round == round_) return last_close_;
+  if (gapless()) return last_close_;
+  const Instant due = round == round_ ? deadline() : deadline() + std::max(length(), upload_);
+  const Duration slower_by = std::max(upload_, seat.upload.value_or(upload_)) - upload_;
+  return due - seat.step.value_or(typical_step_) - slower_by;
 }
 
-bool Rounds::awaited(const Seat& seat) const {
-  if (seat.step > std::max(length(), 2 * typical_step_)) return false;
-  if (seat.stage == Stage::kIdle) return seat.called_in != round_ && may_call(seat);
-  // One that hasn't answered an earlier round's call is stuck, and has had its grace.
-  if (seat.stage == Stage::kCalled) return seat.called_in == round_;
-  return seat.stage != Stage::kDelivered && seat.stage != Stage::kHeld;
+bool Rounds::may_yet_deliver(SiteId site, const Seat& seat) const {
+  if (seat.delivered_for >= round_ || held_.contains(site) ||
+      seat.step > std::max(length(), 2 * typical_step_)) {
+    return false;
+  }
+  // One that hasn't answered an earlier round's call is stuck.
+  if (seat.stage == Stage::kCalled) return seat.called_for >= round_;
+  return seat.stage != Stage::kIdle || (seat.called_for < round_ && may_call(seat));
 }
 
 bool Rounds::ready_to_close(Instant now) const {
   if (folding_ || in_work_ > 0 || (!has_work_ && !model_wanted_ && held_.empty())) return false;
-  return cut_short_ || now >= end_of_grace() ||
-         std::ranges::none_of(seats_, [this](const auto& entry) { return awaited(entry.second); });
+  const auto comes = [this](const auto& entry) {
+    return may_yet_deliver(entry.first, entry.second);
+  };
+  return cut_short_ || now >= closing_time() || std::ranges::none_of(seats_, comes);
 }
 
 void Rounds::UpdateTypicalStep() {
@@ -228,19 +243,31 @@ void Rounds::UpdateTypicalStep() {
   if (!steps.empty()) typical_step_ = LowerMedian(std::move(steps));
 }
 
-void Rounds::FollowTurnaround(Duration took) {
-  const double steps = std::min(1.0, ToSeconds(took) / ToSeconds(typical_step()));
-  turnaround_steps_ = std::lerp(turnaround_steps_, steps, kTurnaroundSmoothing);
-  // A site that rounds don't wait for would miss twice as many of them, and lose some of its say.
-  // One whose link takes over a step would get models faster than it can take them.
-  const bool all_keep_up = std::ranges::all_of(seats_, [this](const auto& entry) {
+// A site that rounds don't wait for would miss twice as many of them, and lose some of its say.
+// One whose link takes far over a step would get models faster than it can take them.
+bool Rounds::all_keep_up() const {
+  return std::ranges::all_of(seats_, [this](const auto& entry) {
     const Seat& seat = entry.second;
     // Its first model may still be on its way.
     if (!seat.step) return seat.stage != Stage::kCalled || hung(entry.first);
     return seat.step <= 2 * typical_step_ &&
-           seat.answered_in.value_or(Duration::max()) <= *seat.step + typical_step_;
+           seat.upload.value_or(Duration::max()) <= typical_step_ + upload_;
   });
-  quick_ = may_be_quick_ && all_keep_up && turnaround_steps_ < (quick_ ? kQuickUpTo : kQuickBelow);
+}
+
+std::vector<SiteId> Rounds::HandOn() {
+  std::vector<SiteId> sites;
+  std::set<SiteId> seen;
+  for (const Staged& update : std::exchange(staged_, {})) {
+    if (update.round <= round_ && !held_.contains(update.site) && seen.insert(update.site).second) {
+      sites.push_back(update.site);
+    } else {
+      staged_.push_back({update.site, std::max(update.round, round_ + 1)});
+      if (seated(update.site)) seats_.at(update.site).delivered_for = staged_.back().round;
+    }
+  }
+  in_work_ = sites.size();
+  return sites;
 }
 
 void Rounds::GrantCredit(Effects& effects, Instant now) {
@@ -248,7 +275,8 @@ void Rounds::GrantCredit(Effects& effects, Instant now) {
   auto uploading = static_cast<std::size_t>(std::ranges::count_if(
       seats_, [](const auto& entry) { return entry.second.stage == Stage::kUploading; }));
   const auto next = [&] {
-    return std::ranges::find_if(queue_, [&](SiteId id) { return may_upload(seats_.at(id), now); });
+    return std::ranges::find_if(
+        queue_, [&](SiteId id) { return may_upload(seats_.at(id), now) && !held_.contains(id); });
   };
   const std::size_t in_memory = staged_.size() + in_work_ + held_.size();
   for (; next() != queue_.end() && uploading + in_memory < credit_; ++uploading) {
@@ -260,29 +288,28 @@ void Rounds::GrantCredit(Effects& effects, Instant now) {
   // Half the credit is summed while the other half arrives.
   if (!queue_.empty() && !folding_ && in_work_ == 0 &&
       2 * staged_.size() >= credit_ - held_.size()) {
-    in_work_ = staged_.size();
-    effects.gather = std::exchange(staged_, {});
+    effects.gather = HandOn();
   }
 }
 
 Rounds::Closing Rounds::Close(Instant now) {
-  in_work_ = staged_.size();
-  Closing closing{std::exchange(staged_, {}), ToSeconds(now - last_close_)};
-  for (auto& [site, seat] : seats_) {
-    if (seat.stage == Stage::kDelivered) seat.stage = Stage::kFolding;
-  }
+  Closing closing{HandOn(), ToSeconds(now - last_close_)};
   // Deadlines keep their beat through a close that is a little early or late. After a longer wait,
   // as when this hub was paused, the next round has its full length.
-  last_deadline_ = now > end_of_grace() + typical_step_ + kShortestGrace
+  last_deadline_ = now > closing_time() + typical_step_ + kShortestUpload
                        ? now
                        : std::min(deadline(), now + typical_step_);
   if (std::exchange(cut_short_, false)) last_deadline_ = now + typical_step_ - length();
   last_close_ = now;
-  if (!transfers_.empty()) typical_transfer_ = LowerMedian(std::exchange(transfers_, {}));
+  // Waiting longer would cost all sites more than a missed round costs the last few.
+  std::ranges::sort(uploads_);
+  if (!uploads_.empty()) upload_ = uploads_[3 * (uploads_.size() - 1) / 4];
+  uploads_.clear();
   ++round_;
   folding_ = true;
   folding_work_ = has_work_;
-  has_work_ = model_wanted_ = false;
+  has_work_ = !staged_.empty();
+  model_wanted_ = false;
   return closing;
 }
 

@@ -8,23 +8,23 @@
 #include <vector>
 
 #include "base/time.h"
+#include "region/head/round_plan.h"
 #include "region/regional_tier.h"
 #include "region/update.h"
 
 namespace headwater::regional {
-
-// Rounds of one step begin once an upload and a fold take less than this share of a step.
-inline constexpr double kQuickBelow = 0.125;
 
 // How many updates a stripe of this many values stages at once.
 std::uint64_t CreditFor(std::uint64_t values, double bytes_per_value);
 
 // A round has a deadline, about `round_steps` typical steps after the last one's. Each site is
 // called one of its own steps ahead of it, so that slow and fast sites all seal just in time. The
-// round closes when the sites that could make it have delivered, or a grace after the deadline.
+// round closes by the clock, soon after uploads from the deadline are due, or sooner if nothing
+// more can come. A late update joins the next round.
 //
-// A site goes through Call, Offered, credit, Delivered and a close, and is not called again before
-// Folded. Call Advance after any other change, and at next_wake.
+// A site goes through Call, Offered, credit and Delivered. It may then be called for the next round
+// before this one has closed or is folded. A round takes one update of each site, and a site's
+// updates are handed on in order. Call Advance after any other change, and at next_wake.
 class Rounds {
  public:
   struct Closing {
@@ -39,7 +39,7 @@ class Rounds {
     std::optional<Closing> close;  // Answer with Folded.
   };
 
-  // If `quick`, a round has one step while its transfers and its fold take little of that time.
+  // If `quick`, a round has one step while the plan says so.
   explicit Rounds(std::uint32_t round_steps, bool quick = false)
       : round_steps_(round_steps), may_be_quick_(quick) {}
 
@@ -62,8 +62,8 @@ class Rounds {
   void Passed(SiteId site);
   void Delivered(SiteId site, Instant now);
 
-  // Keeps an update that was just handed on, or is held already, out of this round. Its site isn't
-  // called meanwhile. False if it may wait no longer. Release then puts it in with those handed on.
+  // Keeps an update that was just handed on, or is held already, out of this round. Its site's next
+  // waits behind it. False if it may wait no longer. Release then puts it in with those handed on.
   bool Hold(SiteId site);
   void Release(SiteId site);
 
@@ -77,8 +77,7 @@ class Rounds {
   // are called for whatever steps they have. That is no help if transfers are what takes the time.
   void CutShort();
 
-  // A link is too slow for the models, so for a while rounds have their full length.
-  void SpareLinks() { turnaround_steps_ = 1; }
+  [[nodiscard]] RoundPlan& plan() { return plan_; }
 
   Effects Advance(Instant now);
   [[nodiscard]] std::optional<Instant> next_wake(Instant now) const;
@@ -92,38 +91,45 @@ class Rounds {
   [[nodiscard]] Duration length() const;  // Of a round.
 
  private:
-  enum class Stage { kIdle, kCalled, kQueued, kUploading, kDelivered, kHeld, kFolding };
+  enum class Stage { kIdle, kCalled, kQueued, kUploading };
   struct Seat {
     Stage stage = Stage::kIdle;
     std::optional<Duration> step;
     bool hurried = false;
-    std::uint64_t called_in = 0;  // The round of its last call.
-    Instant called_at;
+    std::uint64_t called_for = 0;     // The round of its last call.
+    std::uint64_t delivered_for = 0;  // And that of its last update.
     Instant offered_at;
-    std::optional<Duration> answered_in;  // From its last call to the end of its upload.
-    Instant hung_at;                      // Unless it answers its last call.
+    std::optional<Duration> upload;  // From its last offer until that update was in.
+    Instant hung_at;                 // Unless it answers its last call.
+  };
+  struct Staged {
+    SiteId site;
+    std::uint64_t round = 0;  // The first that may take it.
   };
 
   [[nodiscard]] bool may_call(const Seat& seat) const;
   [[nodiscard]] bool may_upload(const Seat& seat, Instant now) const;
+  [[nodiscard]] std::uint64_t next_round_of(const Seat& seat) const;
+  // Whether every step is an update, and their transfers fill much of the time.
+  [[nodiscard]] bool gapless() const { return plan_.thin() && length() <= typical_step_; }
   [[nodiscard]] Instant deadline() const;
-  [[nodiscard]] Instant end_of_grace() const;
-  [[nodiscard]] std::optional<Instant> call_time(const Seat& seat) const;
-  [[nodiscard]] bool awaited(const Seat& seat) const;
+  [[nodiscard]] Instant closing_time() const;
+  [[nodiscard]] std::optional<Instant> call_time(SiteId site, const Seat& seat) const;
+  [[nodiscard]] bool may_yet_deliver(SiteId site, const Seat& seat) const;
   [[nodiscard]] bool ready_to_close(Instant now) const;
   void UpdateTypicalStep();
-  void FollowTurnaround(Duration took);
+  [[nodiscard]] bool all_keep_up() const;
+  std::vector<SiteId> HandOn();
   void GrantCredit(Effects& effects, Instant now);
   Closing Close(Instant now);
 
   std::uint32_t round_steps_;
   bool may_be_quick_;
-  bool quick_ = false;
-  double turnaround_steps_ = 1;  // From an offer to its model, less the wait for other sites.
+  RoundPlan plan_;
   std::size_t credit_ = 1;
   std::map<SiteId, Seat> seats_;
   std::deque<SiteId> queue_;              // For credit. May name sites that have gone.
-  std::vector<SiteId> staged_;            // Delivered, and not yet handed on.
+  std::vector<Staged> staged_;            // Delivered, and not yet handed on.
   std::size_t in_work_ = 0;               // Handed on, and still in memory.
   std::map<SiteId, std::uint64_t> held_;  // Since which round.
   bool has_work_ = false;                 // Something was delivered in the open round.
@@ -139,10 +145,9 @@ class Rounds {
   Instant advanced_at_;
   Instant last_deadline_;
   Instant last_close_;
-  Instant opened_;
   Duration typical_step_{};
-  Duration typical_transfer_{};
-  std::vector<Duration> transfers_;  // Of the open round.
+  Duration upload_{};              // In which most sites deliver what they have offered.
+  std::vector<Duration> uploads_;  // Of the open round.
 };
 
 }  // namespace headwater::regional

@@ -10,6 +10,7 @@
 #include "base/runs.h"
 #include "numeric/buffer_writes.h"
 #include "numeric/kernels.h"
+#include "numeric/thin_models.h"
 
 namespace headwater::regional {
 namespace {
@@ -56,7 +57,8 @@ void RegionalVectors::MixSnapshots(std::span<const WeightedUpdate> updates, bool
 }
 
 EncodedModel RegionalVectors::Fold(std::span<const WeightedUpdate> updates, float gathered_weight,
-                                   std::span<const float> decay) {
+                                   std::span<const float> decay, bool thin) {
+  const Codec codec = thin ? Codec{kThinModelBits} : codec_;
   Scale(gathered_weight, writers_);
   MixSnapshots(updates, /*ends=*/true);
   steps_.Make(updates, gathered_weight, decay,
@@ -72,7 +74,7 @@ EncodedModel RegionalVectors::Fold(std::span<const WeightedUpdate> updates, floa
                 }
               });
   return EncodeRuns(
-      runs_, codec_, [&](const Range& run, std::span<float> sum, std::span<std::byte> codes) {
+      runs_, codec, [&](const Range& run, std::span<float> sum, std::span<std::byte> codes) {
         const Range local = Local(run);
         if (local.first >= shared_.layout().parameter_values())
           return PublishWrites(local, sum, codes);
@@ -80,7 +82,7 @@ EncodedModel RegionalVectors::Fold(std::span<const WeightedUpdate> updates, floa
           const SharedVectors::Locks locks = shared_.Lock(local);
           Subtract(local.Of(shared_.regional()), local.Of(published_), sum);
         }
-        Encode(CodecOf(codec_, run), sum, codes, {shared_.layout().seams(), local.first});
+        Encode(CodecOf(codec, run), sum, codes, {shared_.layout().seams(), local.first});
         // The same arithmetic as a site's, so that both hold the same bits.
         AddDecoded(codes, 1, local.Of(published_));
       });

@@ -28,7 +28,7 @@ class RegionalVectors {
   // With the step s that RoundSteps makes:  R += s;  A += s;  P += Q(R - P).  Returns Q(R - P).
   // For buffers, A and R take the round's snapshot, and P = R, by writes.
   EncodedModel Fold(std::span<const WeightedUpdate> updates, float gathered_weight,
-                    std::span<const float> decay);
+                    std::span<const float> decay, bool thin = false);
   // P = R.
   void PublishExactly();
   // R = `model`.

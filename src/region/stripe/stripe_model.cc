@@ -36,8 +36,8 @@ StripeModel::Done StripeModel::Run(const Work& work) {
     // The global tier will multiply the step by the gain in the end.
     std::vector<float> decay(pass.decay().begin(), pass.decay().end());
     Scale(1 / gain_, decay);
-    done.model =
-        std::make_shared<EncodedModel>(vectors.Fold(work.updates, pass.gathered_weight(), decay));
+    done.model = std::make_shared<EncodedModel>(
+        vectors.Fold(work.updates, pass.gathered_weight(), decay, pass.thin()));
   } else if (pass.kind() == Pass::COPY) {
     done.model = std::make_shared<EncodedModel>(
         vectors.EncodePublished(pass.portion(), std::max(1U, pass.portions())));
