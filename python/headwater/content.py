@@ -26,16 +26,17 @@ def digest_of_rows(row_at: Callable[[int], object], size: int) -> bytes:
     """Of rows that are spread over the whole set, however few of them it reads."""
 
     def bytes_at(index: int) -> bytes:
-        return b"\0".join(_parts_of(row_at(index)))
+        row = row_at(index)
+        try:
+            return b"\0".join(_parts_of(row))
+        except Exception as error:  # A row may be any object.
+            raise _unknown(f"row {index} has no digest ({error!r:.80})") from error
 
     with _fixed_seeds():
         first = bytes_at(0)
     with _fixed_seeds():
         if bytes_at(0) != first:
-            raise HeadwaterError(
-                "the data's first row differs each time that it is read, so the run can't tell "
-                "which sites have this data. Name it yourself, as in headwater.Data(name, size)"
-            )
+            raise _unknown("the first row differs each time that it is read")
         stride = next(n for n in itertools.count(size * 618 // 1000) if math.gcd(n, size) == 1)
         digest, read = hashlib.blake2b(first, digest_size=16), len(first)
         for count in range(1, min(size, MOST_ROWS)):
@@ -44,6 +45,32 @@ def digest_of_rows(row_at: Callable[[int], object], size: int) -> bytes:
             digest.update(row := bytes_at(count * stride % size))
             read += len(row)
     return digest.digest()
+
+
+def digest_in_worker(rows: Any, **options: Any) -> bytes:
+    """Leaves no file open that a DataLoader's workers would share. `options` are that loader's."""
+    from torch.utils.data import DataLoader
+
+    loader = DataLoader(rows, None, sampler=[0], num_workers=1, collate_fn=_in_worker, **options)
+    [digest] = loader
+    if isinstance(digest, HeadwaterError):
+        raise digest
+    return bytes(digest)
+
+
+def _in_worker(_: object) -> bytes | HeadwaterError:
+    rows = sys.modules["torch"].utils.data.get_worker_info().dataset
+    try:
+        return digest_of_rows(rows.__getitem__, len(rows))
+    except HeadwaterError as error:
+        return error
+
+
+def _unknown(why: str) -> HeadwaterError:
+    return HeadwaterError(
+        f"{why}, so the run can't tell which sites have this data. Name it yourself, as in "
+        "headwater.Data(name, size)"
+    )
 
 
 def sample_of_file(path: FilePath) -> tuple[int, bytes, bytes]:

@@ -5,7 +5,7 @@ from dataclasses import KW_ONLY, dataclass
 from numbers import Integral, Real
 from typing import Any
 
-from headwater.content import digest_of_rows, sample_of_file
+from headwater.content import digest_in_worker, digest_of_rows, sample_of_file
 from headwater.errors import HeadwaterError
 from headwater.settings import FilePath
 
@@ -54,14 +54,23 @@ class Data:
             )
 
     @classmethod
-    def of(cls, rows: Any, name: str = "data", **options: Any) -> "Data":
-        """Of an array, a list or a map-style data set. Its content is a digest of some rows."""
+    def of(
+        cls, rows: Any, name: str = "data", *, in_worker: bool = False, **options: Any
+    ) -> "Data":
+        """Of an array, a list or a map-style data set. Its content is a digest of some rows.
+
+        With `in_worker`, a DataLoader's worker reads those. A data set that opens its files at the
+        first read needs that, or the workers of your own loader would all share them.
+        """
         if not (hasattr(rows, "__len__") and hasattr(rows, "__getitem__")):
             raise HeadwaterError(
                 f"a {type(rows).__name__} has no rows by index. For a stream, use site.stream"
             )
         check_count("a data set's size", len(rows))
-        return cls(name, len(rows), content=digest_of_rows(rows.__getitem__, len(rows)), **options)
+        content = (
+            digest_in_worker(rows) if in_worker else digest_of_rows(rows.__getitem__, len(rows))
+        )
+        return cls(name, len(rows), content=content, **options)
 
     @classmethod
     def of_files(cls, paths: Sequence[FilePath], name: str = "files", **options: Any) -> "Data":

@@ -180,8 +180,7 @@ class Site:
         """
         check_count("per_step", 1 if per_step is None else per_step)
         part = self._checked_part(part, size)
-        supply = Supply(self, data, size * part[1], least=part[1])
-        supply.per_step = per_step or 0
+        supply = Supply(self, data, size * part[1], least=part[1], per_step=per_step or 0)
         return Batches(supply, part)
 
     def stream(
@@ -330,7 +329,7 @@ class Site:
             f"which is at most the site's {self._rank_count}"
         )
 
-    def _broadcast_for(self, request: object) -> Callable[[Numbers], None] | None:
+    def _broadcast_for(self, request: object, any_thread: bool) -> Callable[[Numbers], None] | None:
         """A way to overwrite numbers with the first rank's. All ranks must make one request."""
         return None
 

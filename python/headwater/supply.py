@@ -60,6 +60,7 @@ class Supply:
         size: int,
         *,
         least: int = 1,
+        per_step: int = 0,
         by_files: bool = False,
         alone: bool = False,
     ) -> None:
@@ -68,14 +69,14 @@ class Supply:
         if not all(isinstance(each, Data) for each in self._sets):
             raise HeadwaterError("give a headwater.Data, such as Data.of(rows), or a list of them")
         self._size, self._least, self._by_files = size, least, by_files
-        self._tell = None if alone else site._broadcast_for((self._sets, size, least))
+        self._tell = None if alone else site._broadcast_for((self._sets, size, least), per_step > 0)
         self._asks = alone or site._rank == 0
         self._lock = threading.RLock()  # A loader's thread may take batches during a step.
         self._taken: list[Taken] = []
         self._skipped: list[Taken] = []
         self._retried: set[int] = set()
         self._is_closed = False
-        self.per_step = 0  # So many more batches count as received at each step.
+        self.per_step = per_step  # So many more batches count as received at each step.
         self._open()
 
     @property

@@ -8,7 +8,7 @@ from typing import Any
 
 from torch.utils.data import BatchSampler, DataLoader, IterableDataset, SequentialSampler
 
-from headwater.content import digest_of_rows
+from headwater.content import digest_in_worker, digest_of_rows
 from headwater.data import Data
 from headwater.errors import HeadwaterError
 from headwater.events import say
@@ -20,6 +20,7 @@ from headwater.supply import Supply
 # A site that stops in the middle of a file leaves all of it to be trained again.
 FEWEST_FILES = 32
 PROBED_FILES = 8
+TURN_OFF = "pass data=False to HeadwaterCallback"
 # The parts of a stream of the package `datasets` that treat each file by itself.
 BY_FILE = {
     *("", "Arrow", "RebatchedArrow", "SelectColumns", "VerticallyConcatenatedMultiSources"),
@@ -34,15 +35,20 @@ class Feed:
 
     def __init__(self, original: Any, supply: Supply, read: Callable[[], Iterator[Any]]) -> None:
         self._original, self._supply, self._read = original, supply, read
-        self._is_for_step = False
+        self._is_for_step = self._has_begun = self.has_one_iterator = False
 
     def __iter__(self) -> Iterator[Any]:
+        if self.has_one_iterator and self._has_begun and not self._is_for_step:
+            raise HeadwaterError(
+                "a second reader of a loader with persistent workers would take over the training "
+                f"loop's batches; give it a loader of its own, or {TURN_OFF}"
+            )
         return self._read() if self._is_for_step else iter(self._original)
 
     @contextmanager
     def for_step(self) -> Iterator[Supply]:
         self._supply.on_skipped_step()  # No step has followed what the loop still has.
-        self._is_for_step = True
+        self._is_for_step = self._has_begun = True
         try:
             yield self._supply
         finally:
@@ -115,7 +121,15 @@ class LeasedLoader:
             raise HeadwaterError("dataloader_in_order is off")
         if given and given.size != len(rows):
             raise HeadwaterError(f"the training set has {len(rows)} rows, not {given.size}")
-        return given or Data.of(rows, "train", passes=None, block=1 if is_random else len(rows))
+        block = 1 if is_random else len(rows)
+        return given or Data("train", len(rows), content=self._digest(), passes=None, block=block)
+
+    def _digest(self) -> bytes:
+        loader, rows = self._loader, self._loader.dataset
+        if not loader.num_workers:
+            return digest_of_rows(rows.__getitem__, len(rows))
+        names = "worker_init_fn", "multiprocessing_context"
+        return digest_in_worker(rows, **{name: getattr(loader, name) for name in names})
 
     def _lease_rows(self, data: Data) -> None:
         outer = self._loader.batch_sampler
@@ -124,11 +138,14 @@ class LeasedLoader:
         supply = Supply(self._site, data, size, least=size, alone=self._alone)
 
         def indices() -> Iterator[int]:
+            if len(self._loader.dataset) != data.size:
+                raise HeadwaterError(f"the training set has changed its length; {TURN_OFF}")
             supply.give_back(received=False)  # The last epoch's loader had them ready.
             while taken := supply.take(may_wait=False):
                 yield from taken.indices.tolist()
 
         self._feed = RowFeed(self._batcher.sampler, supply, indices)
+        self._feed.has_one_iterator = self._loader.persistent_workers
         self._replace(self._batcher, sampler=self._feed)
 
     def _files(self, given: Data | None) -> Data:

@@ -57,11 +57,11 @@ class Ranks:
             dist.broadcast_object_list(things, group_src=rank, group=self._control)
         return things[0]
 
-    def new_broadcast(self) -> Callable[[Numbers], None] | None:
-        """It has a group of its own, so that a loader's thread may use it during a vote."""
+    def broadcast(self, any_thread: bool) -> Callable[[Numbers], None] | None:
+        """For `any_thread` it has a group of its own, so that it may come during a vote."""
         if not self._control:
             return None
-        group = self._new_group(tuple(range(self.count)), "gloo")
+        group = self._new_group(tuple(range(self.count)), "gloo") if any_thread else self._control
         return lambda numbers: dist.broadcast(torch.from_numpy(numbers), group_src=0, group=group)
 
     def gather(self, thing: Thing) -> list[Thing]:

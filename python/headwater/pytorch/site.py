@@ -314,13 +314,13 @@ class TorchSite(Site):
         for supply in self._supplies.copy():
             supply.on_skipped_step()
 
-    def _broadcast_for(self, request: object) -> Callable[[Numbers], None] | None:
+    def _broadcast_for(self, request: object, any_thread: bool) -> Callable[[Numbers], None] | None:
         if any(each != request for each in self._ranks.gather(request)):
             raise HeadwaterError(
                 "this site's ranks have different data, or ask for batches of different sizes. "
                 "Give every rank the whole data: the site splits each batch among them"
             )
-        return self._ranks.new_broadcast()
+        return self._ranks.broadcast(any_thread)
 
     def _idle(self) -> None:
         with self._timed(), self._stopping_on_error(), ExitStack() as scope:

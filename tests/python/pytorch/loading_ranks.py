@@ -48,7 +48,7 @@ with headwater.join(wrapped, optimizer) as site:
     first, second = one_pass(range(81))
     assert sorted(first + second[:-1]) == [*range(81)]
     assert objects("data", sys.argv[1])[0]["repeats"] == 1
-    first, second = one_pass(range(30), part=(0, 1))
+    first, second = one_pass(range(30), part=(0, 1), per_step=1)
     assert first == second
     assert sorted(first) == [*range(30)]
 
@@ -58,9 +58,10 @@ for number, config in enumerate([{}, {"split_batches": True}, {"dispatch_batches
         sys.argv[1], max_steps=5, gradient_accumulation_steps=2, accelerator_config=config, **usual
     )
     data = torch.utils.data.StackDataset(input_ids=torch.arange(500 + number)[:, None])
-    callback = HeadwaterCallback(start_step=max(of_ranks(site.progress.steps)))
+    steps = sum(each["applied_steps"] for each in objects("members", sys.argv[1]))
+    callback = HeadwaterCallback(start_step=max(of_ranks(steps)))
     Trainer(model := Noting(), arguments, None, data, callbacks=[callback]).train()
-    site, (first, second) = callback.site, of_ranks(model.rows)
+    first, second = of_ranks(model.rows)
     rows = objects("data", sys.argv[1], "--from=0", "--samples", "--set", 2 + number)
     listed = [index for row in rows for index in row["samples"][0]["indices"]]
     assert sorted(listed) == sorted(first + second) != [], config

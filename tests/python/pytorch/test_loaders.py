@@ -88,6 +88,12 @@ def test_loaders_whose_batches_could_not_be_followed_raise(run):
         next(earlier)
 
 
+def test_a_worker_finds_the_same_content():
+    assert Data.of(ROWS, in_worker=True) == Data.of(ROWS)
+    with pytest.raises(headwater.HeadwaterError, match=r"^row 0 has no digest"):
+        Data.of([lambda: 0], in_worker=True)
+
+
 def test_ranks_split_each_batch_and_end_together(run, monkeypatch):
     monkeypatch.setenv("HEADWATER_HUB", run.options()["hub"])
     monkeypatch.setenv("HEADWATER_CREDENTIALS", str(run.options()["credentials"]))

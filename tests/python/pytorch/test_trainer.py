@@ -262,6 +262,21 @@ def test_a_callback_may_look_at_the_loader_and_a_skipped_step_is_trained_later(r
     assert sorted(rows[:24] + rows[32:]) == [*range(80)]
 
 
+def test_rows_are_read_only_by_workers_and_no_second_reader_takes_those_over(run):
+    class OpensFiles(list):
+        def __getitem__(self, index):
+            assert torch.utils.data.get_worker_info()
+            return {"input_ids": torch.full((LENGTH,), index)}
+
+    def look():
+        iter(job.trainer.callback_handler.train_dataloader.base_dataloader)
+
+    workers = {"dataloader_num_workers": 1, "dataloader_persistent_workers": True}
+    job = Job(run, OpensFiles(range(80)), look, max_steps=5, **workers)
+    with pytest.raises(headwater.HeadwaterError, match="a second reader"):
+        job.train()
+
+
 def test_data_that_the_run_does_not_hand_out_is_named(run, caplog):
     Job(run, 80, options={"data": False}, max_steps=2).train()
     assert "can't hand out" not in caplog.text
