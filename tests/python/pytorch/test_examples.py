@@ -77,6 +77,8 @@ def test_torchtitan_goes_on_after_a_kill_with_another_split(tmp_path, monkeypatc
         assert 0 < saved == min(losses) - 1
         assert max(losses.values()) < 7  # It starts at 8.
         assert settled_steps(run) == first_steps + len(losses)
+        data = json.loads(headwater_command("data", run.folder, "--json"))
+        assert data["open_passes"][0]["done"] == 2 * (first_steps + len(losses))
 
 
 PLAIN_JOB = """
