@@ -71,6 +71,64 @@ against a goal of 240**. It leaves out the decoding of other regions' pieces, ab
 So the goal is out of an AVX2 processor's reach with this rule and protocol. What would still gain: a newer OpenSSL, which has
 AVX-512 code for AES-GCM (11 GB/s with 4.0.1 against 2.6, by `openssl speed` on the loaded Zen 5), and an entropy format that decodes in vectors.
 
+## Third pass: what a stripe pays for being a process
+
+Twelve stripes took 15.8 cores for the main job's 8 hubs, where single processes took 7.2. We profiled one region of 12 sites on a loaded Zen 5.
+The load changes these figures by a quarter from run to run, so read them as shares.
+
+| Cores, by thread | One process, before | 12 stripes, before | 12 stripes, after the first four changes below |
+|---|---|---|---|
+| Links between the hub's machines | 0 | 0.48 | 0.20 |
+| Sites' sockets | 0.25 | 0.38 | 0.28 |
+| Folding, coding and applying | 0.36 | 0.42 | 0.43 |
+| The control thread | 0.04 | 0.12 | 0.15 |
+| In all | 0.68 | 1.57 | 1.17 |
+
+A hub of 12 stripes took 0.76 cores while it only waited for version 0. Each of its 132 links carried 32 frames a second: an unchanged stance, and heartbeats both ways.
+In a run of three regions, the mesh's threads took another 0.19 cores. The fsyncs that we had suspected were about 1%.
+
+| Change | Gain by itself |
+|---|---|
+| A link between machines beats ten times in its silence limit, and only if it sent nothing else | Most of that thread's fall from 0.48 to 0.20 cores, at `takeover_s = 5`. A shorter limit gives some of it back |
+| OpenSSL 3.5 | AES-GCM goes from 3.2 to 13.8 GB/s, and its library from 18% to 6% of a large stripe. The fast code needs AVX-512, which Zen 3 lacks |
+| We read ahead in place of OpenSSL, and wait before a read that would find nothing | Not measured alone. Copies fell by about a quarter in a large stripe's profile |
+| A small worker has one socket thread, and a thread's connections tick together | Not measured alone |
+| Polls every 50 ms in place of 20, and no heartbeats on a busy data connection | Not measured alone. About 0.1 cores a hub, by count |
+| A first chunk is read into the pool's buffer. On a small stripe nearly every chunk is a first | One copy less of each update, by count |
+| Tiles are copied with `memmove`. GCC 12 made a scalar loop of `std::ranges::copy` | 0.39 to 0.04 ns a value in the cache |
+| Digests use the widest vectors | 16 to 61 GB/s in the cache, and 15 to 16 from memory |
+
+The main job on a Zen 3, with seed 51 and `takeover_s = 5`, in **one run each**. Cores are from seconds 50 to 90.
+
+| | Seconds | Busy | Period, s | Cores: hubs, sites |
+|---|---|---|---|---|
+| 12 stripes, 1c3bcbb | 158.1 | 0.806 | 3.9 | 15.2, 14.4 |
+| 12 stripes, with these changes | 127.8 | 0.953 | 3.8 | 11.4, 16.2 |
+| One process, 1c3bcbb | 113.9 | 0.974 | 3.2 | 7.4, 17.9 |
+| One process, with these changes | 111.7 | 0.978 | 3.1 | 7.1, 17.2 |
+
+The first run's host was short of cores, and 2d58fcf took 138 to 147 s, so the table overstates the gain. **Stripes cost 1.14 times, and the goal of 1.05 is missed.**
+They still add 4.3 cores and 0.7 s of period.
+
+`bench/run stripe --values 60e6 --regions 8 --round-s 1.2 --cores 4` ran with all its processes on the same 4 cores of the loaded Zen 5:
+
+| ns a value and round | The hub kept its pace | The machine was overloaded, and rounds took 1.8 to 7 s |
+|---|---|---|
+| 2d58fcf | 24.2 | 39.4, 43.2, 53.6 |
+| Just before these changes | 21.7 | |
+| With them, on OpenSSL 3.0 | | 25.1, 31.0, 48.2 |
+| With them, on OpenSSL 3.5 | 17.9 (the first four), 17.6 | 21.8 |
+
+That is 0.73 of 2d58fcf, and the goal of 18 ns from 29 asks for 0.62. It needs a run on an idle machine. Of the 17.9 ns, the kernel and copies take about 7, against a floor of 3.6.
+TLS takes 1.3 against 1.0, and our own code 9.2 against 5.8. Its largest parts are whitening's products (1.8), summing (0.8) and the wide-area coder's two kernels (1.0).
+
+Not built:
+
+- **A pool for models' chunks.** Their page faults are about 2% of a large stripe.
+- **Folding and encoding in one pass** would save about 1%.
+- **Our own TLS records** would save two copies, but we would own cryptographic code.
+- **OpenSSL 3.5 in the wheel.** A Python process may have loaded an older libcrypto for all to use, and our libssl could then mix the two. So only programs get it, through their library path.
+
 ## Intake
 
 On the idle Zen 3, `bench/run stripe --values 500e6 --cores 16 --rounds 5` took in 4,846M values a second, in one run. It kept 15.6 of its 16

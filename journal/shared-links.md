@@ -44,6 +44,7 @@ The shares of starvation, period and delay were not separated by runs of their o
 ## What to try next, in the order of these figures
 
 1. A striped hub's CPU. Each stripe has 0.83M values, so what doubles must be a cost for each message, connection or thread, and none for each value.
+   [Half of it is gone](data-path.md#third-pass-what-a-stripe-pays-for-being-a-process).
 2. The period with stripes. Each of the 12 has a twelfth of a 7.7 Mbit/s link, 256 shards don't deal evenly, and hubs' own messages are a larger part.
 3. The emulator copies each LAN packet three times, and runs the receiver's TCP inside its own write.
 4. Rounds that close by a clock, with 2-bit models.
