@@ -128,6 +128,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`leave` succeeded though the last step had been dropped with a load](leave-confirms-a-step-dropped-with-a-load.md)
 - [`leave` confirmed steps that it had thrown away](leave-confirms-dropped-work.md)
 - [Open: a hub's memory and start grow with the ledger](ledger-grows-without-bound.md)
+- [A loop that left an iteration lost samples, or repeated them](left-iteration-loses-samples.md)
 - [A new run silently started from an earlier run's weights](leftover-first-weights.md)
 - [A NumPy line search and a loop of two optimizers were taken for each other](line-search-is-refused.md)
 - [Links that fell to a small part of their budget stalled versions](link-falls-without-notice.md)
@@ -178,6 +179,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Overloaded hubs removed running sites as silent](overloaded-hub-removes-sites.md)
 - [A site's own count in a buffer was set back after its hub paused](own-count-falls-back.md)
 - [A program with its own `proto/common.proto` aborted before `main`](own-proto-aborts-program.md)
+- [Three things can keep a pass from ending (open)](pass-does-not-end.md)
 - [A path that dropped only large packets cost a region its work, or stopped versions](path-drops-large-packets.md)
 - [One pause let a site's padded steps count for good](pause-hides-padded-steps.md)
 - [A test's paused hub went on by itself](paused-hub-is-woken.md)

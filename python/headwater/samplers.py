@@ -24,7 +24,6 @@ class Sampler:
     def __init__(self, supply: Supply, part: Part) -> None:
         self._supply = supply
         self._part, self._parts = part
-        self._iterations = 0
 
     @property
     def passes_done(self) -> list[int]:
@@ -41,19 +40,20 @@ class Sampler:
 
     def _begin(self) -> Callable[[bool], Taken | None]:
         """Ends any earlier iteration. Returns how the new one takes a batch."""
-        self._iterations = number = self._iterations + 1
-        self._supply.give_back(received=False)
-        if self._supply.site._steps == 0:  # The loop only had a look at a batch.
-            self._supply.give_back(received=True)
+        number = self._supply.begin_iteration()
 
         def take(may_wait: bool) -> Taken | None:
-            if number != self._iterations:
+            if number != self._supply.iteration:
                 raise HeadwaterError(
                     "a later iteration over these batches has ended this one; use one at a time"
                 )
             return self._supply.take(may_wait)
 
         return take
+
+    def _is_apart(self) -> bool:
+        """Whether another thread than this one makes the steps."""
+        return self._supply.site._stepping_thread not in (None, threading.get_ident())
 
 
 class Batches(Sampler):
@@ -63,8 +63,7 @@ class Batches(Sampler):
         take, supply = self._begin(), self._supply
         loader = None if supply.per_step else _prefetching_loader()
         while True:
-            is_apart = supply.site._stepping_thread not in (None, threading.get_ident())
-            if is_apart and not supply.per_step:
+            if self._is_apart() and not supply.per_step:
                 raise _needs_per_step("another thread")
             if not (taken := take(not supply.per_step)):
                 return
@@ -80,7 +79,7 @@ class Batches(Sampler):
 
 
 class Stream(Sampler, Generic[Row]):
-    """Lists of rows, from `Site.stream`."""
+    """Lists of rows, from `Site.stream`. An iteration goes on where the last one stopped."""
 
     def __init__(
         self,
@@ -92,9 +91,39 @@ class Stream(Sampler, Generic[Row]):
     ) -> None:
         super().__init__(supply, part)
         self._read, self._size, self._at_once = read, size * self._parts, at_once
+        self._batches: Iterator[list[Row]] | None = None  # It has the files that are half read.
+        self._iteration = 0
+        self._last: list[Row] = []
+        self._first_at = self._last_at = 0  # The site's steps when those batches were given out.
+        self._accumulates = False
 
     def __iter__(self) -> Iterator[list[Row]]:
-        take = self._begin()
+        supply, site = self._supply, self._supply.site
+        if self._iteration != supply.iteration or self._first_at == site._steps:
+            self._batches = None
+        if self._batches and self._last_at == site._steps and not self._accumulates:
+            yield self._last  # The loop only had a look at it.
+        while rows := self._next():
+            self._accumulates |= self._last_at == site._steps
+            self._last, self._last_at = rows, site._steps
+            yield rows
+
+    def _next(self) -> list[Row] | None:
+        if self._is_apart():
+            raise HeadwaterError(
+                "another thread takes this stream's rows ahead of the loop, so the site can't see "
+                "which step trains them. Read ahead in the function that reads a file instead"
+            )
+        batches, self._batches = self._batches, None  # An error in reading ends them.
+        if not batches:
+            batches = self._read_files(self._begin())
+            self._iteration, self._first_at = self._supply.iteration, self._supply.site._steps
+            self._last_at, self._accumulates = -1, False
+        if rows := next(batches, None):
+            self._batches = batches
+        return rows
+
+    def _read_files(self, take: Callable[[bool], Taken | None]) -> Iterator[list[Row]]:
         files: deque[tuple[Taken, Iterator[Row], Row]] = deque()  # Each with its next row.
         rows: list[Row] = []
 
@@ -108,16 +137,17 @@ class Stream(Sampler, Generic[Row]):
             while len(files) < self._at_once and (taken := take(True)):
                 read_on(taken, iter(self._read(int(taken.indices[0]))))
             if not (count := len(files)):
-                break
-            while len(files) == count:
+                if not rows:
+                    return
+                yield rows[self._part :: self._parts] or rows[-1:]
+                rows.clear()
+            while files and len(files) == count:
                 taken, reader, row = files.popleft()
                 rows.append(row)
                 read_on(taken, reader)
                 if len(rows) == self._size:
                     yield rows[self._part :: self._parts]
                     rows.clear()
-        if rows:
-            yield rows[self._part :: self._parts] or rows[-1:]
 
 
 def _needs_per_step(who: str) -> HeadwaterError:

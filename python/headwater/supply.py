@@ -77,6 +77,10 @@ class Supply:
         self._retried: set[int] = set()
         self._is_closed = False
         self.per_step = per_step  # So many more batches count as received at each step.
+        self._accumulates = False  # A step has held several batches.
+        self._stepped_in: int | None = None  # The iteration of the last step.
+        self._spans_steps = False  # An iteration has gone on after a step.
+        self.iteration = 0  # The number of the only one that may take batches.
         self._open()
 
     @property
@@ -84,9 +88,24 @@ class Supply:
         done = self._sampler.passes_done() if self._sampler else [0] * len(self._sets)
         return [int(each) for each in self._from_first_rank(np.array(done, np.int64))]
 
+    def begin_iteration(self) -> int:
+        """Ends this site's earlier ones over these sets, since their batches would never come back.
+
+        A loop that steps after each batch has only had a look at any that it still has. One that
+        begins an iteration for each batch may be accumulating them.
+        """
+        for supply in {self, *self.site._supplies}:
+            if not {*map(_identity, supply._sets)}.isdisjoint(map(_identity, self._sets)):
+                supply.iteration += 1
+                supply.give_back(received=False)
+                if supply._stepped_in is None or (supply._spans_steps and not supply._accumulates):
+                    supply.give_back(received=True)
+        return self.iteration
+
     def take(self, may_wait: bool) -> Taken | None:
         """None at the data's end. Others may yet give samples back, so it waits for those if it
         may, and if no batch of this site's is untrained."""
+        self._spans_steps |= self._stepped_in == self.iteration
         while True:
             outlook, is_idle, taken = self._ask()
             if outlook is Outlook.READY:
@@ -97,7 +116,8 @@ class Supply:
             time.sleep(ENDING_POLL_S)
 
     def remains(self) -> bool:
-        self.give_back(received=False)
+        if not all(taken.is_received() for taken in self._taken):
+            return True
         if self._taken:
             raise HeadwaterError(
                 "the pass can't end, since no step has followed this site's last batches. Step "
@@ -121,7 +141,10 @@ class Supply:
         """Comes right before the library's step. A batch with no tokens goes with the next one."""
         with self._lock:
             self.receive(self.per_step)
-            for taken in self._pop(received=True) if has_tokens else ():
+            held = self._pop(received=True) if has_tokens else []
+            self._accumulates |= len(held) > 1 or self._by_files
+            self._stepped_in = self.iteration
+            for taken in held:
                 if self._sampler:
                     self._sampler.use(taken.id)
             self._return(self._skipped)
@@ -204,6 +227,10 @@ class Supply:
             taken = batches.pop()
             if self._sampler:
                 self._sampler.give_back(taken.id)
+
+
+def _identity(data: Data) -> tuple[bytes | str, int]:
+    return data.content or data.name, data.size
 
 
 def _described(data: Data) -> tuple[object, ...]:

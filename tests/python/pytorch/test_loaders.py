@@ -55,6 +55,26 @@ def test_a_loader_ends_with_the_pass_though_an_update_is_refused(run, device, wo
     assert climber.finish()["w"].isfinite().all()
 
 
+def test_a_new_loader_gets_what_the_last_one_had_read_ahead(run):
+    climber, trained = Climber(run), []
+    for _ in range(2):
+        batches = climber.site.batches(Data.of(ROWS, block=len(ROWS)), 4)
+        trained += next(iter(DataLoader(ROWS, batch_sampler=batches, num_workers=1))).tolist()
+        climber.climb(1)
+    assert trained == ROWS[:8]
+
+
+def test_asking_whether_batches_remain_leaves_those_of_the_workers(run):
+    climber, trained = Climber(run), []
+    batches = climber.site.batches(Data.of(ROWS), 4)
+    loader = iter(DataLoader(ROWS, batch_sampler=batches, num_workers=1))
+    while batches.remain() and len(trained) < 40:
+        trained += next(loader).tolist()
+        climber.climb(1)
+    climber.site.leave()
+    assert in_ledger(run) == sorted(trained)
+
+
 def test_a_step_that_the_scaler_skips_gets_one_more_try(run, caplog):
     model = torch.nn.Linear(4, 4)
     optimizer = torch.optim.SGD(model.parameters(), 0.001, fused=True)
