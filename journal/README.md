@@ -55,6 +55,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [fates-and-books](fates-and-books.md) | Each update's final fate, each site's tokens, and whole updates |
 | [only-a-verdict-confirms](only-a-verdict-confirms.md) | Why `leave` always waits, and for how long |
 | [data-leases](data-leases.md) | Handing out samples, with the ledger as the only judge |
+| [data-loaders](data-loaders.md) | Knowing which step trains a batch, in loops that we don't write |
 
 ## Between regions
 
