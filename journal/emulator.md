@@ -34,3 +34,21 @@ emulator took 7.6 cores and fell behind, and with 65,000 it took 3.5. The likely
 bursts by a flow's rate, which is only 25 Mbit/s. Of the 3.5 cores, `perf` put 39% in copying and zeroing pages,
 which is all that a queue without copies could save, and 44% in the receivers' stacks, which loopback pays too.
 The price is coarser queues: a full packet takes 1.7 ms on a link of 308 Mbit/s.
+
+## A queue without copies gained nothing
+
+**Problem.** On [shared links](shared-links.md) the emulator takes 3.2 more cores, which starves the sites. We guessed that its three copies of each packet were the cost.
+
+**Tried.** Commit cca23e4 has the kernel route a LAN's packets and hold them in a netfilter queue, so the emulator reads only headers. It passes the same tests of delay, rate, sharing and
+queue length. These are the emulator's cores, from single runs on a crowded machine. The two runs of a region were side by side.
+
+| Load | Packets a second | Ring | Netfilter queue |
+|---|---|---|---|
+| `measure.py --lan --regions 2` | | 0.63 | 0.52 |
+| One region of 12 stripes and 12 sites, at 10M values | 13,000 | 0.25 | 0.26 |
+| The same, with fewer heartbeats between a hub's machines. The ring's hub restarted once | 8,000 | 0.21 | 0.22 |
+
+So the queue was taken out again. It was not tried on the main job's full machine, where copies may cost more.
+
+**What the cost is.** About 20 microseconds for each packet, and by their bytes only about 2,000 packets a second carry values. With the queue, `perf` put 32% in the receivers' TCP stacks,
+13% in the tick's sleeps, and the rest in forwarding and netlink. So fewer small messages should save more than any faster path for bytes. A tick of 2 ms saved little: 0.15 cores against the ring's 0.16.

@@ -13,14 +13,6 @@ namespace {
 
 constexpr std::size_t kWaitingPacketsMax = 8192;
 
-// False if the packet is lost.
-bool WritePacket(int socket, const Packet& packet) {
-  const sockaddr_ll port{
-      .sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_IP), .sll_ifindex = packet.interface};
-  return ::sendto(socket, packet.frame.data(), packet.frame.size(), MSG_DONTWAIT,
-                  reinterpret_cast<const sockaddr*>(&port), sizeof port) >= 0;
-}
-
 }  // namespace
 
 Courier::Courier(int socket)
@@ -47,6 +39,13 @@ void Courier::Run(const std::stop_token& stop) {
     for (const Packet& packet : packets) lost_ += WritePacket(socket_, packet) ? 0 : 1;
     lock.lock();
   }
+}
+
+bool WritePacket(int socket, const Packet& packet) {
+  const sockaddr_ll port{
+      .sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_IP), .sll_ifindex = packet.interface};
+  return ::sendto(socket, packet.frame.data(), packet.frame.size(), MSG_DONTWAIT,
+                  reinterpret_cast<const sockaddr*>(&port), sizeof port) >= 0;
 }
 
 }  // namespace headwater::wan

@@ -13,6 +13,9 @@
 
 namespace headwater::wan {
 
+// False if the packet is lost.
+bool WritePacket(int socket, const Packet& packet);
+
 class Courier {
  public:
   explicit Courier(int socket);

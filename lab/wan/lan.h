@@ -8,7 +8,7 @@
 
 #include "headwater/result.h"
 #include "wan/network.h"
-#include "wan/router.h"
+#include "wan/switch.h"
 
 namespace headwater::wan {
 
@@ -24,8 +24,9 @@ class Lan {
  private:
   void Run(const std::stop_token& stop);
 
+  int namespace_;
   Network network_;
-  Router router_;
+  Switch ports_;
   std::atomic<std::uint64_t> overflowed_ = 0;
   std::jthread thread_;
 };

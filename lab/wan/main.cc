@@ -55,7 +55,7 @@ int Serve(const Options& options) {
   const auto made = MakeNamespaces(options.shape);
   if (!made.ok()) return Unavailable(made.error());
   const bool realtime = RunInRealTime();  // The switches' threads inherit it.
-  Switch ports(made->wan);
+  Switch ports(made->wan, Switch::Kind::kWan);
   if (const Status status = ports.Open(); !status.ok()) return Unavailable(status.error());
 
   nlohmann::json ready = {{"ready", true}, {"realtime", realtime}};

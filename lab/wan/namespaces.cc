@@ -103,10 +103,7 @@ Status Plug(int host, std::string_view interface, Port port, Wiring& wiring) {
                         Dotted(port.address), kLanPacketBytesMax)));
   if (interface == kWanInterface) HW_TRY(TurnOffOffloads());
   HW_TRY(EnterNamespace(wiring.switch_namespace));
-  const std::string routed =
-      fmt::format("link set {0} address {1} arp off up\nroute add {2} dev {0}\n", name, kMacAddress,
-                  Dotted(port.address));
-  HW_TRY(RunIp(interface == kLanInterface ? routed : fmt::format("link set {} up\n", name)));
+  HW_TRY(RunIp(fmt::format("link set {} up\n", name)));
   port.interface = static_cast<int>(::if_nametoindex(name.c_str()));
   wiring.ports.push_back(port);
   return {};

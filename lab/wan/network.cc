@@ -29,7 +29,7 @@ void Network::Send(Packet packet, Instant sent_at) {
     Counters& counters = regions_.at(packet.from).counters;
     counters.offered_out += packet.ip_bytes;
     ++counters.dropped;
-    return lost_(packet);
+    return;
   }
   bytes_in_flight_ += packet.ip_bytes;
   const Stage first = packet.from == packet.to ? Stage::kNextDoor : Stage::kEnterUplink;
@@ -47,11 +47,7 @@ std::vector<Packet> Network::Advance(Instant now) {
       continue;
     }
     bytes_in_flight_ -= event.packet.ip_bytes;
-    if (arrives) {
-      arrived.push_back(std::move(event.packet));
-    } else {
-      lost_(event.packet);
-    }
+    if (arrives) arrived.push_back(std::move(event.packet));
   }
   return arrived;
 }

@@ -5,7 +5,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <map>
 #include <random>
 #include <set>
@@ -26,7 +25,6 @@ struct Packet {
   // Carried, never read.
   Bytes frame;
   int interface = 0;
-  std::uint32_t id = 0;
 };
 
 struct Link {
@@ -60,8 +58,6 @@ class Network {
   void SetLink(RegionId region, Link link) { regions_.at(region).link = link; }
   void SetRoundTrip(RegionId a, RegionId b, Duration round_trip);
   void SetCuts(Cuts cuts) { cuts_ = std::move(cuts); }
-  // `lost` gets each packet that will never arrive.
-  void OnLoss(std::function<void(const Packet&)> lost) { lost_ = std::move(lost); }
 
   // `sent_at` may be in the past, so that a late caller doesn't bunch packets into a burst.
   void Send(Packet packet, Instant sent_at);
@@ -95,7 +91,6 @@ class Network {
   std::mt19937_64 random_;
   std::vector<Region> regions_;
   Cuts cuts_;
-  std::function<void(const Packet&)> lost_ = [](const Packet& /*packet*/) {};
   std::multimap<Instant, Event> events_;  // Equal times keep their order.
   std::size_t bytes_in_flight_ = 0;
 };
