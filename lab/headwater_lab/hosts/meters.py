@@ -16,6 +16,8 @@ WIRE_EVERY_S = 0.1
 LOAD_EVERY_S = 1.0
 # A reading that took longer has no exact time, so its bytes go with the next one.
 SLOWEST_READING_S = 0.02
+# On a host where all are slow, one counts if it took this share of the time since the last.
+SLOWEST_READING_SHARE = 0.02
 
 
 @contextmanager
@@ -39,10 +41,14 @@ def metering(
 def _follow_wire(
     folder: HostFolder, meter: WireMeter, pid: Callable[[], int | None], stop: threading.Event
 ) -> None:
+    kept_at = time.monotonic()
     while not stop.wait(WIRE_EVERY_S):
         began = time.monotonic()
         meter.read(pid())
-        if meter.read_at - began <= SLOWEST_READING_S:
+        if meter.read_at - began <= max(
+            SLOWEST_READING_S, SLOWEST_READING_SHARE * (began - kept_at)
+        ):
+            kept_at = meter.read_at
             append_line(folder.wan, "wire", t=meter.read_at, **meter.take())
 
 

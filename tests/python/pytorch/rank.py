@@ -141,7 +141,9 @@ def count_apart():
     inner.register_buffer("sum", torch.zeros(2))
     inner.register_buffer("unknown", torch.full((2,), torch.nan))
     site, step = join_sum(nn.parallel.DistributedDataParallel(inner, broadcast_buffers=False))
-    while site.version.number < 10:
+    seen = torch.tensor(0)  # Ranks hear of a version at different moments.
+    while seen < 10:
+        dist.all_reduce(seen.fill_(site.version.number), dist.ReduceOp.MIN)
         inner.count[rank] += 1
         inner.few[rank] += 1
         inner.sum[rank] += 1
