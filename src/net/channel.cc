@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "net/connect.h"
+#include "net/coroutines.h"
 #include "net/descriptors.h"
 #include "net/revocation_swap.h"
 #include "net/tls_channel.h"
@@ -22,6 +23,12 @@ constexpr Duration kHandshakeTimeout = 10s;
 constexpr std::size_t kSiteHeaderQuotaBytes = 4 * kMaxHeaderBytes;
 constexpr Duration kAcceptRetry = 100ms;
 constexpr Duration kCrowdedPause = 50ms;
+// While all places for handshakes are taken, further callers wait in the kernel's backlog: a herd
+// of ranks that pushed each other out would never get in. But a flood must not fill the backlog, so
+// the door waits only for as long as accepted peers have earned it.
+constexpr Duration kFullPause = 2ms;
+constexpr Duration kPatienceForAPeer = 20ms;
+constexpr Duration kMostPatience = 1s;
 constexpr Duration kWarningGap = 5s;
 constexpr Duration kAskGateAgain = 20ms;
 // A dialer soon gives up, and answering it would then be a waste.
@@ -108,10 +115,16 @@ class Door : public std::enable_shared_from_this<Door> {
       co_await asio::async_initiate<decltype(token), void(std::error_code)>(accept, token);
       const std::optional<Duration> rest = Admit(std::move(socket), error);
       if (!rest) co_return;
-      if (*rest == Duration::zero()) continue;
-      pause.expires_after(*rest);
-      co_await pause.async_wait(token);
+      if (*rest > Duration::zero()) co_await Wait(pause, *rest);
+      while (WaitsForAPlace()) co_await Wait(pause, kFullPause);
     }
+  }
+
+  bool WaitsForAPlace() {
+    const std::scoped_lock lock(mutex_);
+    if (pending_.size() < kMaxPendingHandshakes || patience_ < kFullPause) return false;
+    patience_ -= kFullPause;
+    return true;
   }
 
   // Returns how long to wait before the next, or nothing once the door is shut.
@@ -168,6 +181,7 @@ class Door : public std::enable_shared_from_this<Door> {
     const auto is_ours = [&](const Pending& held) { return held.channel.lock() == channel; };
     if (std::erase_if(pending_, is_ours) == 0) return false;  // It was dropped.
     if (status.ok()) {
+      patience_ = std::min(patience_ + kPatienceForAPeer, kMostPatience);
       if (channel->protocol() == kRevocationsProtocol) return true;
       on_channel_(channel);
     } else if (status.error().code == ErrorCode::kRefused) {
@@ -209,6 +223,7 @@ class Door : public std::enable_shared_from_this<Door> {
   std::list<Pending> pending_;
   TlsChannel::SiteQuotas quotas_{std::make_shared<Quota>(kMaxSiteConnections),
                                  std::make_shared<Quota>(kSiteHeaderQuotaBytes)};
+  Duration patience_ = kMostPatience;
   bool open_ = true;
   Instant next_warning_;
 };
