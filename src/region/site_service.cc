@@ -1,6 +1,8 @@
 // Gives a Region its sockets, its clock and its stripes.
 #include "region/site_service.h"
 
+#include <pthread.h>
+
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
@@ -21,6 +23,10 @@ namespace {
 // to a small share of a core, however many messages come.
 constexpr Duration kPauseForAConnection = std::chrono::microseconds(4);
 constexpr Duration kMeasureCoresEvery = std::chrono::seconds(1);
+// With more connections, the sockets' threads would queue up for the region's lock. So they leave
+// what they hear in an inbox, and the head's own thread takes it in this often.
+constexpr std::size_t kCrowd = 256;
+constexpr Duration kReadInboxEvery = std::chrono::milliseconds(2);
 
 // Sockets, the clock and passes over the vectors have threads of their own, so that heartbeats and
 // removals never wait for a fold. mutex_ is held while stripe 0 takes its own, never the reverse.
@@ -49,9 +55,14 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
   }
 
   Status OnReport(StripeId from, const proto::RegionReport& report) override {
-    Status status;
-    Tell([&](Instant now) { status = region_.OnReport(from, report, now); });
-    return status;
+    Hear(report, [this, from](const proto::RegionReport& heard, Instant now) {
+      if (Status status = region_.OnReport(from, heard, now); !status.ok()) {
+        const std::scoped_lock lock(inbox_mutex_);
+        faults_[from] = std::move(status);
+      }
+    });
+    const std::scoped_lock lock(inbox_mutex_);
+    return faults_[from];
   }
 
   [[nodiscard]] RegionStatus status() const override {
@@ -136,12 +147,36 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     const std::scoped_lock lock(mutex_);
     const Instant now = Clock::now();
     change(now);
-    const Instant wake = now < pause_until_ ? pause_until_ : Advance(now);
+    const Instant wake = now < pause_until_ || crowded_ ? pause_until_ : Advance(now);
     WakeIfChanged();
     if (wake < wake_) {
       wake_ = wake;
       clock_changed_.notify_one();
     }
+  }
+
+  // Like Tell, for what comes from a socket. Each caller's changes keep their order.
+  template <typename News, typename Change>
+  void Hear(const News& news, const Change& change) {
+    if (!Defer(news, change)) Tell([&](Instant now) { change(news, now); });
+  }
+
+  template <typename News, typename Change>
+  bool Defer(const News& news, const Change& change) {
+    const std::scoped_lock lock(inbox_mutex_);
+    if (crowded_) inbox_.emplace_back(std::bind_front(change, news));
+    return crowded_;
+  }
+
+  void ReadInbox(Instant now) {
+    std::vector<std::function<void(Instant)>> changes;
+    {
+      const std::scoped_lock lock(inbox_mutex_);
+      changes.swap(inbox_);
+      crowded_ = region_.connections() > kCrowd;
+    }
+    for (const auto& change : changes) change(now);
+    if (!changes.empty()) wake_ = std::min(wake_, pause_until_);
   }
 
   Instant Advance(Instant now) {
@@ -155,6 +190,7 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
   }
 
   void KeepTime() {
+    ::pthread_setname_np(::pthread_self(), "region-head");
     std::unique_lock lock(mutex_);
     IdleCores cores;
     Instant measure_at;
@@ -163,11 +199,11 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
         region_.SetIdleCores(cores.Share());
         measure_at = Clock::now() + kMeasureCoresEvery;
       }
-      if (const Instant now = Clock::now(); now >= wake_) {
-        wake_ = Advance(now);
-        WakeIfChanged();
-      }
-      const Instant wake = wake_;
+      const Instant now = Clock::now();
+      ReadInbox(now);
+      if (now >= wake_) wake_ = Advance(now);
+      WakeIfChanged();
+      const Instant wake = crowded_ ? Clock::now() + kReadInboxEvery : wake_;
       clock_changed_.wait_until(lock, wake);
     }
   }
@@ -216,17 +252,18 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
   }
 
   void OnHeard(ConnectionId id) override {
+    if (Defer(id, std::bind_front(&Region::OnHeard, &region_))) return;
     const std::scoped_lock lock(mutex_);
     region_.OnHeard(id, Clock::now());
   }
 
   void OnMessage(ConnectionId id, const proto::FromSite& message) override {
-    Tell([&](Instant now) { region_.OnMessage(id, message, now); });
+    Hear(message, std::bind_front(&Region::OnMessage, &region_, id));
   }
 
   void OnClosed(ConnectionId id, const std::string& reason) override {
-    Tell([&](Instant) {
-      region_.OnClosed(id, reason);
+    Hear(reason, [this, id](const std::string& heard, Instant) {
+      region_.OnClosed(id, heard);
       connections_.erase(id);
     });
   }
@@ -273,6 +310,12 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
   Instant wake_;
   Instant pause_until_;
   bool stopping_ = false;
+
+  std::mutex inbox_mutex_;  // No other is taken under it.
+  std::vector<std::function<void(Instant)>> inbox_;
+  std::unordered_map<StripeId, Status> faults_;
+  bool crowded_ = false;  // Changed under both locks.
+
   std::jthread clock_;
 };
 

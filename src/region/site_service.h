@@ -76,7 +76,8 @@ class SiteService : public RegionalTier {
   // These two are as in Meter.
   virtual void SetCaps(const SiteCaps& caps) = 0;
   virtual void SetOtherRegions(std::vector<Throughput> regions) = 0;
-  // Never waits for a pass. Fails if the report isn't due, and the link must then end.
+  // Never waits for a pass. Fails once a report of that stripe has been found not to be due, and
+  // the link must then end.
   virtual Status OnReport(StripeId from, const proto::RegionReport& report) = 0;
 
   [[nodiscard]] virtual RegionStatus status() const = 0;

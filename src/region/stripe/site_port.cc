@@ -1,5 +1,6 @@
 #include "region/stripe/site_port.h"
 
+#include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include <utility>
@@ -36,7 +37,10 @@ void SitePort::Fit(std::uint64_t values) { Grow(kLeastThreads + values / kValues
 void SitePort::Grow(std::size_t threads) {
   const std::scoped_lock lock(threads_mutex_);
   while (threads_.size() < threads && threads_.size() < Cores() && !io_.stopped()) {
-    threads_.emplace_back([this] { io_.run(); });
+    threads_.emplace_back([this] {
+      ::pthread_setname_np(::pthread_self(), "site-port");
+      io_.run();
+    });
   }
 }
 
