@@ -12,7 +12,7 @@ StripeService::StripeService(const ClusterConfig& config, RegionId self, Options
       stripes_(config.stripes),
       options_(std::move(options)),
       port_(config.silence),
-      runner_(config, options_.stripe, port_.pool(), options_.send, options_.wake) {}
+      runner_(config, options_.stripe, port_, options_.send, options_.wake) {}
 
 void StripeService::Stop() {
   port_.Stop();

@@ -143,7 +143,9 @@ class Churn : RegionDriver {
     if (order.has_open()) stripe.invited.insert(order.open().connection());
     if (order.has_drop()) stripe.staged.erase(order.drop());
     if (order.has_expect()) {
-      stripe.expected[order.expect().connection()] = order.expect().update();
+      for (const ConnectionId connection : order.expect().connections()) {
+        stripe.expected[connection] = order.expect().update();
+      }
       stripe.staged[order.expect().update()];
     }
     if (order.has_forget()) {
@@ -152,8 +154,10 @@ class Churn : RegionDriver {
     if (order.has_stream()) {
       const auto& model = order.stream().model();
       ASSERT_TRUE(stripe.kept.contains({model.round(), model.whole()}));
-      const auto rank = std::ranges::find(ranks_, order.stream().connection(), &Rank::connection);
-      if (rank != ranks_.end()) rank->streamed.insert(index);
+      for (const ConnectionId connection : order.stream().connections()) {
+        const auto rank = std::ranges::find(ranks_, connection, &Rank::connection);
+        if (rank != ranks_.end()) rank->streamed.insert(index);
+      }
     }
     if (order.has_pass()) MakePass(stripe, order.pass());
   }
@@ -267,7 +271,7 @@ class Churn : RegionDriver {
                                                   [&](auto round) { return round <= rank.round; }));
     rank.held = RegionalLabel{{model.label().version().number()}, kNonce, rank.round};
     for (const StripeId stripe : std::exchange(rank.streamed, {})) {
-      stripes_[stripe].reports.emplace_back().set_sent(rank.connection);
+      stripes_[stripe].reports.emplace_back().mutable_sent()->add_connections(rank.connection);
     }
   }
 
@@ -301,8 +305,10 @@ class Churn : RegionDriver {
     }
     stripe.staged.at(expected.mapped()).push_back(upload.Take());
     senders_[expected.mapped()].insert(rank.session);
+    const auto owes = [&](const auto& other) { return other.second == expected.mapped(); };
+    if (std::ranges::any_of(stripe.expected, owes)) return true;
     proto::RegionReport::Uploaded& uploaded = *stripe.reports.emplace_back().mutable_uploaded();
-    uploaded.set_connection(rank.connection);
+    uploaded.set_update(expected.mapped());
     uploaded.set_finite(true);
     return true;
   }

@@ -92,12 +92,17 @@ void RealRegion::Work(SimStripe& stripe) {
       continue;
     }
     const Part& part = connection->second.wire->uploads[rank.uploads++];
-    stripe.staged[std::exchange(rank.expected, std::nullopt).value()].emplace_back(part,
-                                                                                   rank.holds);
+    const regional::UpdateId update = std::exchange(rank.expected, std::nullopt).value();
+    stripe.staged[update].emplace_back(part, rank.holds);
+    const auto owes = [update](const auto& other) { return other.second.expected == update; };
+    if (std::ranges::any_of(stripe.ranks, owes)) continue;
+    double squares = 0;
+    for (const auto& [each, holds] : stripe.staged[update])
+      squares += static_cast<double>(each.steps);
     proto::RegionReport report;
-    report.mutable_uploaded()->set_connection(id);
+    report.mutable_uploaded()->set_update(update);
     report.mutable_uploaded()->set_finite(true);
-    report.mutable_uploaded()->set_parameter_squares(static_cast<double>(part.steps));
+    report.mutable_uploaded()->set_parameter_squares(squares);
     Report(stripe, report);
   }
 }
@@ -111,13 +116,16 @@ void RealRegion::Obey(SimStripe& stripe, const proto::RegionOrder& order) {
     report.set_attached(order.open().connection());
     if (stripe.id != 0) Report(stripe, report);
   } else if (order.has_stream()) {
-    const auto connection = connections_.find(order.stream().connection());
-    if (connection == connections_.end()) return;
-    ++connection->second.wire->model_parts[order.stream().model().round()];
-    report.set_sent(connection->first);
-    Report(stripe, report);
+    for (const ConnectionId id : order.stream().connections()) {
+      if (!connections_.contains(id)) continue;
+      ++connections_.at(id).wire->model_parts[order.stream().model().round()];
+      report.mutable_sent()->add_connections(id);
+    }
+    if (report.has_sent()) Report(stripe, report);
   } else if (order.has_expect()) {
-    stripe.ranks.at(order.expect().connection()).expected = order.expect().update();
+    for (const ConnectionId id : order.expect().connections()) {
+      stripe.ranks.at(id).expected = order.expect().update();
+    }
   } else if (order.has_close()) {
     stripe.ranks.erase(order.close());
   } else if (order.has_drop()) {
@@ -211,7 +219,8 @@ bool RealRegion::HasUnread(ConnectionId connection) const {
 
 void RealRegion::Order(StripeId stripe, const proto::RegionOrder& order) {
   if (order.has_open()) ++connections_.at(order.open().connection()).wire->stripes;
-  if (order.has_expect()) ++parts_due_[order.expect().update()];
+  if (order.has_expect())
+    parts_due_[order.expect().update()] += order.expect().connections().size();
   stripes_[stripe].orders.push_back(order);
 }
 

@@ -114,18 +114,16 @@ void Collector::RefuseUnseen(const SiteEntry& site, const std::string& reason, I
 void Collector::Credit(const SiteEntry& site) {
   Exchange& exchange = exchanges_.at(site.id);
   exchange.Begin(stripes_.NewUpdateId(), mail_.book().Promise());
+  stripes_.Expect(site.connections(), exchange.id(), false);  // With no Fault, all are due.
   for (const auto& [index, update] : exchange.due()) {
-    const RankEntry& rank = site.ranks.at(index);
-    stripes_.Expect(rank.connection, exchange.id(), false);
-    SendCredit(rank.connection, update, &exchange.update());
+    SendCredit(site.ranks.at(index).connection, update, &exchange.update());
   }
 }
 
 void Collector::OnUploaded(const Roster::Place& place, const Squares& squares, Instant now) {
   const SiteId site = place.site->id;
   Exchange& exchange = exchanges_.at(site);
-  exchange.Stage(place.rank->hello.rank, squares);
-  if (!exchange.due().empty()) return;
+  exchange.Stage(squares);
   SiteUpdate& update = delivered_.emplace(site, exchange.update())->second;
   if (update.step_s == 0) update.step_s = ToSeconds(rounds_.typical_step());
   meter_.Count(update, now);

@@ -34,7 +34,10 @@ bool Exchange::Offer(const Applicant& rank, const proto::Offer& offer) {
     update_.loss = std::lerp(update_.loss.value_or(0), double{offer.loss()}, 1 / ++losses_);
   }
   // A rank that was restarted has fewer steps. Of those with the most, the lowest counts.
-  if (std::ranges::max_element(steps_) - steps_.begin() == rank.rank || !counted_rank_) {
+  if (std::pair(offer.steps(), longest_) > std::pair(steps_[longest_], rank.rank)) {
+    longest_ = rank.rank;
+  }
+  if (longest_ == rank.rank || !counted_rank_) {
     update_.tokens = offer.tokens();
     update_.steps = offer.steps();
   }
@@ -51,11 +54,6 @@ bool Exchange::Offer(const Applicant& rank, const proto::Offer& offer) {
     std::swap(update_.sources.front(), update_.sources.back());
   }
   return true;
-}
-
-void Exchange::Stage(std::uint32_t rank, const Squares& squares) {
-  HW_CHECK(due_.erase(rank) == 1);
-  update_.squares += squares;
 }
 
 std::string Exchange::Fault() const {

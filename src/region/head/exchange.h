@@ -27,15 +27,15 @@ class Exchange {
     update_.id = id;
     update_.incarnation = incarnation;
   }
-  // Requires that the rank is due.
-  void Stage(std::uint32_t rank, const Squares& squares);
+  // All their parts are in.
+  void Stage(const Squares& squares) { update_.squares = squares; }
 
   // Zero before Begin.
   [[nodiscard]] UpdateId id() const { return update_.id; }
   [[nodiscard]] bool last() const { return last_; }
   [[nodiscard]] const std::set<std::uint32_t>& unanswered() const { return unanswered_; }
   [[nodiscard]] bool answered() const { return unanswered_.empty(); }
-  // The ranks that have offered a part that isn't in yet, with their numbers for it.
+  // The ranks that have offered a part, with their numbers for it.
   [[nodiscard]] const std::map<std::uint32_t, std::uint64_t>& due() const { return due_; }
 
   // Offer's last_reset and steps_before. The latest, if the ranks differ. Requires an offer.
@@ -43,7 +43,7 @@ class Exchange {
 
   // Once all have answered: why the update is refused unseen. Empty if it isn't.
   [[nodiscard]] std::string Fault() const;
-  // Requires that all have answered. Its squares are whole once none is due.
+  // Requires that all have answered. It has its squares after Stage.
   [[nodiscard]] const SiteUpdate& update() const;
 
  private:
@@ -51,7 +51,8 @@ class Exchange {
   std::set<std::uint32_t> unanswered_;
   std::map<std::uint32_t, std::uint64_t> due_;
   std::optional<std::uint32_t> counted_rank_;
-  std::vector<std::uint64_t> steps_;                          // By rank.
+  std::vector<std::uint64_t> steps_;  // By rank.
+  std::uint32_t longest_ = 0;         // The lowest rank of those with the most steps.
   std::set<std::pair<std::uint64_t, std::uint64_t>> starts_;  // Where the ranks' steps begin.
   double losses_ = 0;                                         // The ranks that have reported one.
   SiteUpdate update_;

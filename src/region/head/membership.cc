@@ -282,21 +282,20 @@ void Membership::AskDonor(Instant now) {
   donation_.emplace(Donation{*request, Exchange(site, site.first().layout, false), now,
                              FromSeconds(bytes / kGiftBytesPerS)});
   donation_->exchange.Begin(stripes_.NewUpdateId());
+  stripes_.Expect(site.connections(), donation_->exchange.id(), true);
   givers_.clear();
   for (const auto& [index, rank] : site.ranks) {
     if (request->label) givers_.push_back({rank.hello.session, rank.hello.held.value()});
     donation_->exchange.Offer(rank.hello, {});
-    stripes_.Expect(rank.connection, donation_->exchange.id(), true);
     proto::ToSite message;
     message.mutable_ask()->set_first_weights(!request->label);
     driver_.Send(rank.connection, std::move(message));
   }
 }
 
-void Membership::OnGiftPart(const Roster::Place& place, const Squares& squares) {
+void Membership::OnGift(const Roster::Place& place, const Squares& squares) {
   Donation& donation = donation_.value();
-  donation.exchange.Stage(place.rank->hello.rank, squares);
-  if (!donation.exchange.due().empty()) return;
+  donation.exchange.Stage(squares);
   SiteUpdate weights = donation.exchange.update();
   if (const std::string refusal = ScreenWeights(SizeOf(weights)); !refusal.empty()) {
     Refuse(place.site->id, refusal);

@@ -42,7 +42,7 @@ class Membership {
   void OnClosed(ConnectionId connection, const std::string& reason);
   void OnAttached(ConnectionId connection);
   void OnDataClosed(StripeId stripe, const proto::RegionReport::Closed& closed);
-  void OnGiftPart(const Roster::Place& place, const Squares& squares);
+  void OnGift(const Roster::Place& place, const Squares& squares);
 
   // Sites that hold a model are about to dial, so the hub's first version may wait for one's gift.
   void AwaitReturns(Instant now);

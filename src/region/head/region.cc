@@ -166,7 +166,7 @@ Status Region::OnReport(StripeId stripe, const proto::RegionReport& report, Inst
   HW_TRY(answer);
   const auto& [attached, sent, uploaded, squares, passed] = *answer;
   if (attached) membership_.OnAttached(*attached);
-  if (sent) feed_.Sent(*sent);
+  for (const ConnectionId connection : sent) feed_.Sent(connection);
   if (uploaded) OnUploaded(*uploaded, squares, now);
   if (passed) passes_.OnPassed(*passed, now);
   return {};
@@ -213,6 +213,8 @@ RegionStatus Region::status() const {
 
 void Region::FeedModels() {
   ModelFeed::Effects effects = feed_.Advance();
+  // By round, and whether it is whole.
+  std::map<std::pair<std::uint64_t, bool>, std::vector<ConnectionId>> streams;
   for (ModelFeed::Transfer& transfer : effects.transfers) {
     const Applicant& rank = roster_.places().at(transfer.connection).rank->hello;
     transfer.header.set_settled_update(
@@ -225,9 +227,10 @@ void Region::FeedModels() {
     if (kind == proto::Model::OWN) {
       feed_.Sent(transfer.connection);
     } else {
-      stripes_.Stream(transfer.connection, round, kind == proto::Model::WHOLE);
+      streams[{round, kind == proto::Model::WHOLE}].push_back(transfer.connection);
     }
   }
+  for (const auto& [model, ranks] : streams) stripes_.Stream(ranks, model.first, model.second);
   for (const proto::RegionOrder::Kept& model : effects.forget) stripes_.Forget(model);
   if (effects.copy) CopyModel();
 }
@@ -333,7 +336,7 @@ void Region::OnUploaded(ConnectionId connection, const Squares& squares, Instant
   if (place.site->admitted) {
     collector_.OnUploaded(place, squares, now);
   } else {
-    membership_.OnGiftPart(place, squares);
+    membership_.OnGift(place, squares);
   }
 }
 

@@ -16,6 +16,13 @@ bool SiteEntry::leaving() const {
   return std::ranges::all_of(ranks, [](const auto& rank) { return rank.second.leaving; });
 }
 
+std::vector<ConnectionId> SiteEntry::connections() const {
+  std::vector<ConnectionId> all;
+  all.reserve(ranks.size());
+  for (const auto& [index, rank] : ranks) all.push_back(rank.connection);
+  return all;
+}
+
 std::uint64_t SiteEntry::crew() const {
   std::vector<std::uint64_t> sessions;
   for (const auto& [index, rank] : ranks) sessions.push_back(rank.hello.session);

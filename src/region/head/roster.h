@@ -34,6 +34,7 @@ struct SiteEntry {
   [[nodiscard]] bool complete() const { return ranks.size() == first().ranks; }
   [[nodiscard]] bool attached() const;
   [[nodiscard]] bool leaving() const;
+  [[nodiscard]] std::vector<ConnectionId> connections() const;
   // Changes when any rank is another process.
   [[nodiscard]] std::uint64_t crew() const;
   // The newest model that a rank holds, if they all hold one: the site kept running.

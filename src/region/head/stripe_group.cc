@@ -50,28 +50,28 @@ void StripeGroup::Close(ConnectionId connection) {
   ranks_.erase(connection);
 }
 
-void StripeGroup::Expect(ConnectionId connection, UpdateId update, bool lossless) {
-  Rank& rank = ranks_.at(connection);
-  rank.uploading = rank.touched;
-  rank.squares = {};
+void StripeGroup::Expect(std::span<const ConnectionId> ranks, UpdateId update, bool lossless) {
   proto::RegionOrder order;
-  order.mutable_expect()->set_connection(connection);
-  order.mutable_expect()->set_update(update);
-  order.mutable_expect()->set_lossless(lossless);
-  Tell(rank.touched, order);
+  proto::RegionOrder::Expect& expect = *order.mutable_expect();
+  expect.set_update(update);
+  expect.set_lossless(lossless);
+  updates_[update] = {ranks.front(), TellAbout(ranks, order, *expect.mutable_connections())};
 }
 
-void StripeGroup::Stream(ConnectionId connection, std::uint64_t round, bool whole) {
-  Rank& rank = ranks_.at(connection);
-  rank.sending = rank.touched;
+void StripeGroup::Stream(std::span<const ConnectionId> ranks, std::uint64_t round, bool whole) {
+  for (const ConnectionId connection : ranks) {
+    Rank& rank = ranks_.at(connection);
+    rank.sending = rank.touched;
+  }
   proto::RegionOrder order;
-  order.mutable_stream()->set_connection(connection);
-  order.mutable_stream()->mutable_model()->set_round(round);
-  order.mutable_stream()->mutable_model()->set_whole(whole);
-  Tell(rank.touched, order);
+  proto::RegionOrder::Stream& stream = *order.mutable_stream();
+  stream.mutable_model()->set_round(round);
+  stream.mutable_model()->set_whole(whole);
+  TellAbout(ranks, order, *stream.mutable_connections());
 }
 
 void StripeGroup::Drop(UpdateId update) {
+  updates_.erase(update);
   proto::RegionOrder order;
   order.set_drop(update);
   Tell(all_, order);
@@ -102,9 +102,31 @@ Result<StripeGroup::Answer> StripeGroup::OnReport(StripeId stripe,
     return Answer{.attached = *attached};
   }
   if (!report.has_sent()) return NotDue(stripe);
-  const auto sent = Count(stripe, report.sent(), &Rank::sending);
-  HW_TRY(sent);
-  return Answer{.sent = *sent};
+  Answer answer;
+  for (const ConnectionId connection : report.sent().connections()) {
+    const auto sent = Count(stripe, connection, &Rank::sending);
+    HW_TRY(sent);
+    if (sent->has_value()) answer.sent.push_back(connection);
+  }
+  return answer;
+}
+
+StripeGroup::Set StripeGroup::TellAbout(std::span<const ConnectionId> ranks,
+                                        const proto::RegionOrder& order,
+                                        google::protobuf::RepeatedField<ConnectionId>& named) {
+  std::vector<Set> touched;
+  touched.reserve(ranks.size());
+  for (const ConnectionId connection : ranks) touched.push_back(ranks_.at(connection).touched);
+  Set told;
+  for (StripeId stripe = 0; stripe < stripes_; ++stripe) {
+    named.Clear();
+    for (std::size_t at = 0; at < ranks.size(); ++at) {
+      if (touched[at][stripe]) named.Add(ranks[at]);
+    }
+    told[stripe] = !named.empty();
+    if (told[stripe]) links_.Order(stripe, order);
+  }
+  return told;
 }
 
 void StripeGroup::Tell(const Set& stripes, const proto::RegionOrder& order) {
@@ -124,13 +146,16 @@ Result<std::optional<ConnectionId>> StripeGroup::Count(StripeId stripe, Connecti
 
 Result<StripeGroup::Answer> StripeGroup::OnUploaded(StripeId stripe,
                                                     const proto::RegionReport::Uploaded& uploaded) {
-  const auto complete = Count(stripe, uploaded.connection(), &Rank::uploading);
-  HW_TRY(complete);
-  const auto rank = ranks_.find(uploaded.connection());
-  if (rank == ranks_.end()) return Answer{};
-  rank->second.squares +=
-      {uploaded.finite(), uploaded.parameter_squares(), uploaded.buffer_squares()};
-  return Answer{.uploaded = *complete, .squares = rank->second.squares};
+  const auto found = updates_.find(uploaded.update());
+  if (uploaded.update() > last_update_) return NotDue(stripe);
+  if (found == updates_.end()) return Answer{};  // It was dropped.
+  Update& update = found->second;
+  if (!update.uploading[stripe]) return NotDue(stripe);
+  update.squares += {uploaded.finite(), uploaded.parameter_squares(), uploaded.buffer_squares()};
+  if (update.uploading.reset(stripe).any()) return Answer{};
+  Answer answer{.uploaded = update.first_rank, .squares = update.squares};
+  updates_.erase(found);
+  return answer;
 }
 
 Result<StripeGroup::Answer> StripeGroup::OnPassed(StripeId stripe,

@@ -4,6 +4,7 @@
 
 #include <bitset>
 #include <optional>
+#include <span>
 #include <unordered_map>
 #include <vector>
 
@@ -25,9 +26,9 @@ class StripeGroup {
   // What a report completes. At most one is set.
   struct Answer {
     std::optional<ConnectionId> attached;
-    std::optional<ConnectionId> sent;
-    std::optional<ConnectionId> uploaded;
-    Squares squares;  // Of all that rank's parts.
+    std::vector<ConnectionId> sent;
+    std::optional<ConnectionId> uploaded;  // A rank of the site whose whole update is in.
+    Squares squares;                       // Of that update.
     std::optional<PassResult> passed;
   };
 
@@ -38,8 +39,9 @@ class StripeGroup {
   // Reports about it are ignored from now on.
   void Close(ConnectionId connection);
   UpdateId NewUpdateId() { return ++last_update_; }
-  void Expect(ConnectionId connection, UpdateId update, bool lossless);
-  void Stream(ConnectionId connection, std::uint64_t round, bool whole);
+  // Once for an update, with all the ranks that have a part in it.
+  void Expect(std::span<const ConnectionId> ranks, UpdateId update, bool lossless);
+  void Stream(std::span<const ConnectionId> ranks, std::uint64_t round, bool whole);
   void Drop(UpdateId update);
   void Forget(const proto::RegionOrder::Kept& model);
   // One at a time.
@@ -57,12 +59,19 @@ class StripeGroup {
     Set touched;
     // The stripes whose answers are due.
     Set attaching;
-    Set uploading;
     Set sending;
+  };
+  struct Update {
+    ConnectionId first_rank = 0;
+    Set uploading;
     Squares squares;
   };
 
   void Tell(const Set& stripes, const proto::RegionOrder& order);
+  // Tells each stripe that any of the ranks touch, with those in `named`, which is part of `order`.
+  // Returns these stripes.
+  Set TellAbout(std::span<const ConnectionId> ranks, const proto::RegionOrder& order,
+                google::protobuf::RepeatedField<ConnectionId>& named);
   // Counts an answer about a connection. Returns it if that was the last.
   Result<std::optional<ConnectionId>> Count(StripeId stripe, ConnectionId connection,
                                             Set Rank::*due);
@@ -74,6 +83,7 @@ class StripeGroup {
   Set all_;
   UpdateId last_update_ = 0;
   std::unordered_map<ConnectionId, Rank> ranks_;
+  std::unordered_map<UpdateId, Update> updates_;  // That are on their way.
   Set passing_;
   std::vector<proto::RegionReport::Passed> passed_;  // By stripe.
 };

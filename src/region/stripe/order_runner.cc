@@ -1,6 +1,7 @@
 #include "region/stripe/order_runner.h"
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
 #include "base/convert.h"
@@ -23,13 +24,14 @@ bool CanDecode(const StagedPart& part, const Range& within) {
 
 }  // namespace
 
-OrderRunner::OrderRunner(const ClusterConfig& config, StripeId stripe, BufferPool& pool,
+OrderRunner::OrderRunner(const ClusterConfig& config, StripeId stripe, SitePort& port,
                          Reporter report, std::function<void()> on_first_weights)
     : stripe_(stripe),
       stripes_(config.stripes),
       codec_{static_cast<double>(config.lan_bits)},
-      pool_(pool),
+      pool_(port.pool()),
       report_(std::move(report)),
+      sent_(port.executor(), report_),
       on_first_weights_(std::move(on_first_weights)),
       model_(config, stripe) {}
 
@@ -98,34 +100,35 @@ void OrderRunner::Reset(const std::shared_ptr<const Layout>& layout) {
 }
 
 void OrderRunner::Expect(const proto::RegionOrder::Expect& order) {
-  const auto found = ranks_.find(order.connection());
-  if (found == ranks_.end()) return;
-  Rank& rank = found->second;
-  staged_.try_emplace(order.update());
-  rank.connection->Expect(
-      {Upload(rank.Runs(), rank.parameter_values, order.lossless() ? kLossless : codec_),
-       std::bind_front(&OrderRunner::OnUploaded, this, order.connection(), order.update())});
+  staged_[order.update()].ranks = order.connections().size();
+  for (const ConnectionId connection : order.connections()) {
+    const auto found = ranks_.find(connection);
+    if (found == ranks_.end()) continue;
+    Rank& rank = found->second;
+    rank.connection->Expect(
+        {Upload(rank.Runs(), rank.parameter_values, order.lossless() ? kLossless : codec_),
+         std::bind_front(&OrderRunner::OnUploaded, this, order.update())});
+  }
 }
 
 Status OrderRunner::Stream(const proto::RegionOrder::Stream& order) {
   const auto model = kept_.find({order.model().round(), order.model().whole()});
   if (model == kept_.end()) return BadOrder("a model that this stripe doesn't have");
-  const auto found = ranks_.find(order.connection());
-  if (found == ranks_.end()) return {};
-  Rank& rank = found->second;
-  // On the control connection, the head has sent the header.
-  if (stripe_ != 0) {
-    proto::ToSite message;
-    proto::Model& header = *message.mutable_model();
-    header.set_kind(order.model().whole() ? proto::Model::WHOLE : proto::Model::DIFFERENCE);
-    header.mutable_label()->set_round(order.model().round());
-    rank.connection->Send(std::move(message));
+  proto::ToSite message;
+  proto::Model& header = *message.mutable_model();
+  header.set_kind(order.model().whole() ? proto::Model::WHOLE : proto::Model::DIFFERENCE);
+  header.mutable_label()->set_round(order.model().round());
+  const auto unsent = std::make_shared<std::atomic<int>>(order.connections_size());
+  for (const ConnectionId connection : order.connections()) {
+    const auto found = ranks_.find(connection);
+    if (found == ranks_.end()) continue;
+    Rank& rank = found->second;
+    // On the control connection, the head has sent the header.
+    if (stripe_ != 0) rank.connection->Send(message);
+    rank.connection->Stream({{model->second, rank.Runs()}, [this, connection, unsent] {
+                               sent_.OnSent(connection, --*unsent == 0);
+                             }});
   }
-  rank.connection->Stream({{model->second, rank.Runs()}, [this, connection = order.connection()] {
-                             proto::RegionReport report;
-                             report.set_sent(connection);
-                             report_(report);
-                           }});
   return {};
 }
 
@@ -160,25 +163,30 @@ Status OrderRunner::BeginPass(const Pass& pass) {
 // An update has no part here if the ranks that hold this stripe had nothing new to offer.
 Result<WeightedUpdate> OrderRunner::Unstage(const Pass::Weighted& update, const Range& within) {
   WeightedUpdate taken{.weight = update.weight(), .plain = update.plain()};
-  if (auto staged = staged_.extract(update.update())) taken.parts = std::move(staged.mapped());
+  if (auto staged = staged_.extract(update.update()))
+    taken.parts = std::move(staged.mapped().parts);
   const auto sound = [&](const StagedPart& part) { return CanDecode(part, within); };
   if (!std::ranges::all_of(taken.parts, sound)) return BadOrder("a pass with a broken update");
   return taken;
 }
 
-void OrderRunner::OnUploaded(ConnectionId connection, UpdateId update, StagedPart part) {
-  proto::RegionReport report;
-  proto::RegionReport::Uploaded& uploaded = *report.mutable_uploaded();
-  uploaded.set_connection(connection);
-  uploaded.set_finite(part.squares.finite);
-  uploaded.set_parameter_squares(part.squares.parameters);
-  uploaded.set_buffer_squares(part.squares.buffers);
+void OrderRunner::OnUploaded(UpdateId update, StagedPart part) {
+  Squares squares;
   {
     const std::scoped_lock lock(mutex_);
-    const auto staged = staged_.find(update);
-    if (staged == staged_.end()) return;
-    staged->second.push_back(std::move(part));
+    const auto found = staged_.find(update);
+    if (found == staged_.end()) return;
+    Staged& staged = found->second;
+    staged.parts.push_back(std::move(part));
+    if (staged.parts.size() < staged.ranks) return;
+    for (const StagedPart& each : staged.parts) squares += each.squares;
   }
+  proto::RegionReport report;
+  proto::RegionReport::Uploaded& uploaded = *report.mutable_uploaded();
+  uploaded.set_update(update);
+  uploaded.set_finite(squares.finite);
+  uploaded.set_parameter_squares(squares.parameters);
+  uploaded.set_buffer_squares(squares.buffers);
   report_(report);
 }
 

@@ -8,7 +8,8 @@
 #include <unordered_map>
 
 #include "base/ids.h"
-#include "region/stripe/site_connection.h"
+#include "region/stripe/sent_reporter.h"
+#include "region/stripe/site_port.h"
 #include "region/stripe/stripe_model.h"
 
 namespace headwater::regional {
@@ -19,7 +20,7 @@ class OrderRunner final : public RegionalStripe {
   using Reporter = std::function<void(const proto::RegionReport&)>;
 
   // Neither callback is called from within a method, or under a lock.
-  OrderRunner(const ClusterConfig& config, StripeId stripe, BufferPool& pool, Reporter report,
+  OrderRunner(const ClusterConfig& config, StripeId stripe, SitePort& port, Reporter report,
               std::function<void()> on_first_weights);
 
   // Waits for the pass that is under way, and makes no other.
@@ -49,6 +50,10 @@ class OrderRunner final : public RegionalStripe {
     // Made at their first use, when the head has accepted the rank's model.
     const std::shared_ptr<const std::vector<HeldRun>>& Runs();
   };
+  struct Staged {
+    std::size_t ranks = 0;  // Whose parts are expected.
+    std::vector<StagedPart> parts;
+  };
 
   // These run under mutex_.
   void Expect(const proto::RegionOrder::Expect& order);
@@ -59,7 +64,7 @@ class OrderRunner final : public RegionalStripe {
   template <typename Memory>
   void FreeLater(Memory memory);
 
-  void OnUploaded(ConnectionId connection, UpdateId update, StagedPart part);
+  void OnUploaded(UpdateId update, StagedPart part);
   void Run(StripeModel::Work work);
 
   StripeId stripe_;
@@ -67,13 +72,14 @@ class OrderRunner final : public RegionalStripe {
   Codec codec_;
   BufferPool& pool_;
   Reporter report_;
+  SentReporter sent_;
   std::function<void()> on_first_weights_;
 
   StripeModel model_;
 
   std::mutex mutex_;
   std::unordered_map<ConnectionId, Rank> ranks_;
-  std::unordered_map<UpdateId, std::vector<StagedPart>> staged_;
+  std::unordered_map<UpdateId, Staged> staged_;
   // By round, and whether it is whole.
   std::map<std::pair<std::uint64_t, bool>, std::shared_ptr<const EncodedModel>> kept_;
   std::optional<Range> range_;  // Of the vectors, once there are any.

@@ -27,6 +27,7 @@ class SitePort {
   void Grow(std::size_t threads);
 
   [[nodiscard]] std::uint16_t number() const { return listener_->port(); }
+  [[nodiscard]] asio::any_io_executor executor() { return io_.get_executor(); }
   [[nodiscard]] BufferPool& pool() { return pool_; }
 
  private:
