@@ -1,5 +1,7 @@
 #include "cli/sizing.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <vector>
@@ -12,6 +14,7 @@
 #include "global/leader/worth.h"
 #include "global/stripe/checkpointer.h"
 #include "mesh/wan.h"
+#include "net/channel.h"
 #include "numeric/codec.h"
 #include "region/head/model_feed.h"
 #include "region/head/rounds.h"
@@ -33,6 +36,7 @@ constexpr double kLanPayloadShare = 0.95;
 constexpr double kThreadBytes = 30e6;  // Mostly the whitening's panels.
 constexpr double kMeshMbitS = 1700;    // Each way, on a stripe's one thread for it.
 constexpr double kIdleCores = 0.1;
+constexpr double kConnectionRoundS = 0.4e-3;  // Of CPU at a head, which has the most messages.
 // Leaves room for a seal or an apply to fall into a round.
 constexpr double kUsableCoreShare = 0.8;
 // CPU in nanoseconds, for a byte to or from a site, and then for each value.
@@ -41,6 +45,8 @@ constexpr double kUpdateNs = 0.25;
 constexpr double kRoundNs = 11;
 constexpr double kBlockVersionNs = 13;
 constexpr double kEntropyVersionNs = 22;
+
+double Connections(const Job& job) { return static_cast<double>(job.sites) * job.ranks; }
 
 bool IsEntropyCodec(double bits) { return bits < 2 || bits != std::floor(bits); }
 
@@ -105,7 +111,7 @@ double MemoryBytes(const ClusterConfig& config, const Job& job, std::uint32_t hu
   const double in_flight = 6 * BytesPerValue(sizing.bits);
   const double joins = 2 * kVectorBytes / kMostPortions;
   const double checkpointing = 2 * kCheckpointBytes * job.values / shards;
-  return kProcessBytes + checkpointing + job.sites * kConnectionBytes +
+  return kProcessBytes + checkpointing + Connections(job) * kConnectionBytes +
          std::floor(sizing.cores) * kThreadBytes +
          values * (models + staged + differences + rests + in_flight + joins);
 }
@@ -114,7 +120,7 @@ double CoresFor(const ClusterConfig& config, const Job& job, const Sizing& sizin
   const double site_ns =
       kUpdateNs + kLanByteNs * (BytesPerValue(config.lan_bits) + BytesPerValue(config.model_bits));
   const double version_ns = IsEntropyCodec(sizing.bits) ? kEntropyVersionNs : kBlockVersionNs;
-  return kIdleCores +
+  return kIdleCores + Connections(job) * kConnectionRoundS / sizing.round_s +
          job.values / config.stripes / 1e9 *
              ((kRoundNs + job.sites * site_ns) / sizing.round_s + version_ns / sizing.period_s);
 }
@@ -177,6 +183,12 @@ double SharedLinkS(const ClusterConfig& config, const Job& job, int bits) {
 }
 
 Status CheckJob(const Job& job) {
+  if (Connections(job) > kMaxSiteConnections) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("{} sites of {} ranks are more than the {} ranks that a hub takes; "
+                             "split the region in two",
+                             job.sites, job.ranks, kMaxSiteConnections)};
+  }
   const bool numbers =
       std::ranges::all_of(std::array{job.step_s, job.round_trip_ms, job.memory_gb, job.cores,
                                      job.lan_mbit_s, job.data_center_mbit_s},

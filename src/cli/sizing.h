@@ -13,6 +13,7 @@ namespace headwater {
 struct Job {
   double values = 0;
   std::uint32_t sites = 12;  // In the largest region.
+  std::uint32_t ranks = 1;   // Of each site. Each is taken to need every stripe.
   double step_s = 0.4;
   double round_trip_ms = 200;  // The longest between two regions.
   // Of each machine of a hub. Zero is no limit.

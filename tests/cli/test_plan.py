@@ -20,6 +20,21 @@ def test_plan_reads_a_folder_or_a_file(tmp_path):
     assert f"{plan['period_s']:.2f} s, set by the links" in output("plan", tmp_path, "--values=13b")
 
 
+def test_plan_sizes_400_billion_values_on_48_sites_of_256_ranks(tmp_path):
+    output("init", tmp_path, *REGIONS, "--budget-mbit-s", 10_000)
+    job = ("plan", tmp_path, "--values=400B", "--sites=48", "--step-s=12", "--memory-gb=512")
+
+    def plan(*options):
+        return json.loads(output(*job, "--json", *options))
+
+    stripes = f"--stripes={plan('--ranks=256')['stripes_needed']}"
+    many, one = plan(stripes, "--ranks=256"), plan(stripes)
+    assert many["short_of"] is None
+    assert one["memory_bytes"] + 0.5e9 < many["memory_bytes"] <= 512e9
+    assert many["cores"] > one["cores"]
+    assert "16000 ranks that a hub takes" in refusal(*job, "--ranks=512")
+
+
 def test_plan_counts_the_link_that_a_data_center_s_machines_share(tmp_path):
     output("init", tmp_path, *REGIONS, "--budget-mbit-s", 10_000)
     job = ("plan", tmp_path, "--values=13B", "--cores=0", "--data-center-mbit-s=400000")

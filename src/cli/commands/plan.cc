@@ -6,6 +6,7 @@
 #include "cli/commands/commands.h"
 #include "cli/output.h"
 #include "cli/sizing.h"
+#include "region/applicant.h"
 
 namespace headwater {
 namespace {
@@ -110,6 +111,7 @@ void AddPlan(CommandLine& line) {
       .WithUnits()
       .Required();
   command.Add("--sites", &job.sites, "In the largest region").Between(1, 16'384).ShowDefault();
+  command.Add("--ranks", &job.ranks, "Of each site").Between(1, regional::kMaxRanks).ShowDefault();
   const auto add = [plan = command](const char* name, double& value, const char* meaning,
                                     double least) {
     plan.Add(name, &value, meaning).Between(least, 1e9, "").ShowDefault();
