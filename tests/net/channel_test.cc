@@ -145,6 +145,20 @@ TEST_F(ChannelTest, ABadFrameClosesOnlyItsConnection) {
   }
 }
 
+TEST_F(ChannelTest, AHerdWaitsForItsHandshakesAndNoneIsPushedOut) {
+  const TlsContext site = authority_.Issue(Role::kSite, "oslo");
+  const auto dial = [&]() -> asio::awaitable<bool> {
+    const auto channel = co_await Channel::Dial(site, address_, 60s);
+    co_return channel.ok();
+  };
+  std::promise<void> together;
+  asio::post(io_, [go = together.get_future().share()] { go.wait(); });
+  std::vector<std::future<bool>> dials(kMaxPendingHandshakes + 100);
+  for (auto& each : dials) each = asio::co_spawn(io_, dial(), asio::use_future);
+  together.set_value();
+  EXPECT_EQ(std::ranges::count_if(dials, [](auto& each) { return !each.get(); }), 0);
+}
+
 TEST_F(ChannelTest, DialGivesUpOnASilentPeer) {
   const asio::ip::tcp::acceptor silent(io_, {asio::ip::address_v4::loopback(), 0});
   address_ = "127.0.0.1:" + std::to_string(silent.local_endpoint().port());

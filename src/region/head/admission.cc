@@ -169,11 +169,12 @@ Status CheckRanks(const SiteEntry& site) {
   const Layout& layout = *site.first().layout;
   std::uint64_t held = 0;
   for (const auto& [index, rank] : site.ranks) {
+    held += rank.holds_checksum;
+    if (rank.hello.layout.get() == &layout) continue;
     if (Status status = layout.Matches(rank.hello.layout->tensors()); !status.ok()) {
       return Error{ErrorCode::kRefused,
                    fmt::format("rank {} differs from rank 0: {}", index, status.error().message)};
     }
-    held += rank.hello.holds.checksum();
   }
   std::uint64_t tensors = 0;
   for (std::size_t index = 0; index < layout.tensors().size(); ++index) {

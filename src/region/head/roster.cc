@@ -72,8 +72,18 @@ SiteEntry& Roster::Add(ConnectionId connection, Applicant applicant, Instant now
   SiteEntry& site = sites_[name->second];
   site.id = name->second;
   site.name = name->first;
+  // With 50,000 tensors, each of these two takes megabytes. Only rank 0's types and
+  // fingerprints count.
+  if (!is_new && applicant.rank != 0 && applicant.layout != site.first().layout &&
+      site.first().layout->Matches(applicant.layout->tensors()).ok()) {
+    applicant.layout = site.first().layout;
+  }
+  const std::uint64_t checksum = std::exchange(applicant.holds, {}).checksum();
   RankEntry& rank = site.ranks[applicant.rank];
-  rank = {.connection = connection, .hello = std::move(applicant), .heard_at = now};
+  rank = {.connection = connection,
+          .hello = std::move(applicant),
+          .holds_checksum = checksum,
+          .heard_at = now};
   places_[connection] = {&site, &rank};
   return site;
 }

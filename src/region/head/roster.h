@@ -14,7 +14,8 @@ namespace headwater::regional {
 
 struct RankEntry {
   ConnectionId connection = 0;
-  Applicant hello;
+  Applicant hello;  // Without its `holds`.
+  std::uint64_t holds_checksum = 0;
   Instant heard_at;
   bool connected = true;
   bool attached = true;  // To every stripe that it touches.

@@ -17,6 +17,24 @@ Error NotDue(StripeId stripe) {
           fmt::format("stripe {} answered an order that it didn't get", stripe)};
 }
 
+// `listed` is all of the share. A strided range may stand for thousands, so only those that the
+// bounds cut are taken apart.
+ShareProto ListWithin(const Share& share, const ShareProto& listed, const Range& bounds) {
+  const std::span<const StridedRange> parts = share.parts();
+  ShareProto within;
+  for (auto part = std::ranges::upper_bound(parts, bounds.first, {}, &StridedRange::end);
+       part != parts.end() && part->first < bounds.end(); ++part) {
+    const std::uint64_t first = std::max(part->first, bounds.first);
+    const std::uint64_t end = std::min(part->end(), bounds.end());
+    if (first == part->first && end == part->end()) {
+      *within.Add() = listed[static_cast<int>(part - parts.begin())];
+    } else {
+      within.MergeFrom(ToProto(share.Within({first, end - first})));
+    }
+  }
+  return within;
+}
+
 }  // namespace
 
 StripeGroup::StripeGroup(std::uint32_t stripes, StripeLinks& links)
@@ -27,8 +45,9 @@ StripeGroup::StripeGroup(std::uint32_t stripes, StripeLinks& links)
 
 bool StripeGroup::Open(ConnectionId connection, const Applicant& rank) {
   Rank& entry = ranks_[connection];
+  const ShareProto listed = ToProto(rank.holds);
   for (StripeId stripe = 0; stripe < stripes_; ++stripe) {
-    const Share holds = rank.holds.Within(rank.layout->StripeValues(stripe, stripes_));
+    ShareProto holds = ListWithin(rank.holds, listed, rank.layout->StripeValues(stripe, stripes_));
     if (holds.empty() && stripe != 0) continue;
     entry.touched.set(stripe);
     entry.attaching.set(stripe, stripe != 0);
@@ -37,7 +56,7 @@ bool StripeGroup::Open(ConnectionId connection, const Applicant& rank) {
     open.set_connection(connection);
     open.set_name(rank.name);
     open.set_parameter_values(rank.layout->parameter_values());
-    *open.mutable_holds() = ToProto(holds);
+    *open.mutable_holds() = std::move(holds);
     links_.Order(stripe, order);
   }
   return entry.attaching.none();
@@ -113,7 +132,7 @@ Result<StripeGroup::Answer> StripeGroup::OnReport(StripeId stripe,
 
 StripeGroup::Set StripeGroup::TellAbout(std::span<const ConnectionId> ranks,
                                         const proto::RegionOrder& order,
-                                        google::protobuf::RepeatedField<ConnectionId>& named) {
+                                        google::protobuf::RepeatedField<std::uint64_t>& named) {
   std::vector<Set> touched;
   touched.reserve(ranks.size());
   for (const ConnectionId connection : ranks) touched.push_back(ranks_.at(connection).touched);

@@ -71,7 +71,7 @@ class StripeGroup {
   // Tells each stripe that any of the ranks touch, with those in `named`, which is part of `order`.
   // Returns these stripes.
   Set TellAbout(std::span<const ConnectionId> ranks, const proto::RegionOrder& order,
-                google::protobuf::RepeatedField<ConnectionId>& named);
+                google::protobuf::RepeatedField<std::uint64_t>& named);
   // Counts an answer about a connection. Returns it if that was the last.
   Result<std::optional<ConnectionId>> Count(StripeId stripe, ConnectionId connection,
                                             Set Rank::*due);
