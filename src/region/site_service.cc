@@ -169,14 +169,14 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
   }
 
   void ReadInbox(Instant now) {
-    std::vector<std::function<void(Instant)>> changes;
     {
       const std::scoped_lock lock(inbox_mutex_);
-      changes.swap(inbox_);
+      reading_.swap(inbox_);
       crowded_ = region_.connections() > kCrowd;
     }
-    for (const auto& change : changes) change(now);
-    if (!changes.empty()) wake_ = std::min(wake_, pause_until_);
+    for (const auto& change : reading_) change(now);
+    if (!reading_.empty()) wake_ = std::min(wake_, pause_until_);
+    reading_.clear();
   }
 
   Instant Advance(Instant now) {
@@ -309,6 +309,7 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
   std::condition_variable clock_changed_;
   Instant wake_;
   Instant pause_until_;
+  std::vector<std::function<void(Instant)>> reading_;  // Kept for its room.
   bool stopping_ = false;
 
   std::mutex inbox_mutex_;  // No other is taken under it.

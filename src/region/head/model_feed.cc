@@ -30,6 +30,7 @@ void ModelFeed::Publish(const Publication& publication, std::vector<std::string>
     portions_ = static_cast<std::uint32_t>(std::clamp<std::uint64_t>(
         publication.layout->values() / stripes_ / kLeastPortionValues, 1, kMostPortions));
   }
+  all_served_ = false;
   Members list = recent_.empty() ? nullptr : newest().members;
   if (!list || *list != members) {
     list = std::make_shared<const std::vector<std::string>>(std::move(members));
@@ -74,6 +75,7 @@ void ModelFeed::DropCopy() {
 
 void ModelFeed::Subscribe(ConnectionId connection, const Applicant& hello) {
   Follower& follower = followers_[connection];
+  all_served_ = false;
   follower.site = hello.name;
   follower.of_portions = portions_;
   if (hello.newest_seen) follower.least_version = hello.newest_seen->number;
@@ -121,6 +123,7 @@ void ModelFeed::Sent(ConnectionId connection) {
 
 ModelFeed::Effects ModelFeed::Advance() {
   Effects effects;
+  if (all_served_) return effects;
   std::set<std::string_view> joining;
   for (const auto& [connection, follower] : followers_) {
     if (follower.fetches_whole()) joining.insert(follower.site);
@@ -146,6 +149,10 @@ ModelFeed::Effects ModelFeed::Advance() {
     BeginCopy(portions, which);
     effects.copy = true;
   }
+  all_served_ = std::ranges::all_of(followers_, [this](const auto& entry) {
+    const Follower& follower = entry.second;
+    return !follower.fetches_whole() && (follower.round == round() || follower.sending == round());
+  });
   effects.forget = std::exchange(dropped_, {});
   return effects;
 }

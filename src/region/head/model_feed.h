@@ -124,6 +124,7 @@ class ModelFeed {
   std::optional<std::uint64_t> copy_;  // Its round.
   std::vector<proto::RegionOrder::Kept> dropped_;
   bool copying_ = false;
+  bool all_served_ = false;  // Each has the newest model, or is being sent its difference.
 };
 
 }  // namespace headwater::regional

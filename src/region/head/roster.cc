@@ -106,11 +106,15 @@ std::vector<SiteId> Roster::Silent(Instant now,
   clock_->Advance(now);
   std::vector<SiteId> silent;
   // P5 is promised in real time, so a pause only puts the judgement off.
-  if (clock_->just_woke()) return silent;
+  if (clock_->just_woke() || now < none_silent_before_) return silent;
+  const Duration limit = silence_ * 4 / 5;
+  none_silent_before_ = now + limit;
   for (const auto& [id, site] : sites_) {
     const bool is_silent = std::ranges::any_of(site.ranks, [&](const auto& entry) {
-      return entry.second.connected && now - entry.second.heard_at >= silence_ * 4 / 5 &&
-             !has_unread(entry.second.connection);
+      const RankEntry& rank = entry.second;
+      if (!rank.connected) return false;
+      none_silent_before_ = std::min(none_silent_before_, rank.heard_at + limit);
+      return now >= rank.heard_at + limit && !has_unread(rank.connection);
     });
     if (is_silent) silent.push_back(id);
   }

@@ -82,7 +82,8 @@ class Roster {
   std::map<SiteId, SiteEntry> sites_;
   std::map<std::string, SiteId> names_;
   std::map<ConnectionId, Place> places_;
-  std::optional<AwakeClock> clock_;  // From the first call of Silent.
+  Instant none_silent_before_ = Instant::min();  // Spares Silent a pass over all ranks.
+  std::optional<AwakeClock> clock_;              // From the first call of Silent.
 };
 
 }  // namespace headwater::regional
