@@ -5,7 +5,8 @@ bench/run ranks 2x128 --values 200e6 --step-s 4 --rounds 0      # only the joins
 
 The hub is real, and each rank is a real C++ client with a part of every stripe. All sites but one
 start at once, and the last joins while they train. A rank has three threads, and 1,000 ranks keep
-about two cores busy. Exits with 1 if the head's thread takes over a fifth of a two-step round.
+about three cores busy. With fewer, raise --step-s: a round then still has as many messages.
+Exits with 1 if the head's thread takes over a fifth of a round of 0.8 s.
 """
 
 import argparse
@@ -26,12 +27,13 @@ from measuring import ROOT
 from stripe import running
 
 ROUND_STEPS = 2
-MOST_OF_A_ROUND = 0.2
+SILENCE_STEPS = 12.5
+MOST_HEAD_S = 0.16
 WARM_UP_ROUNDS = 3
 
 
 def thread_seconds(pid: int) -> dict[str, float]:
-    """The CPU time of the head's own thread, of those that serve sites' sockets, and of the rest."""
+    """The CPU time of the head's own thread, of those for sites' sockets, and of the rest."""
     seconds = {"region-head": 0.0, "site-port": 0.0, "rest": 0.0}
     for task in Path(f"/proc/{pid}/task").iterdir():
         with contextlib.suppress(OSError):  # The thread has ended.
@@ -56,7 +58,8 @@ class Region:
         call([self._program, "init", run, "--region=r", *settings])
         file = run / "cluster.toml"
         hub = f"[hub]\nround_steps = {ROUND_STEPS}\nbeat = {8 * options.step_s}"
-        file.write_text(file.read_text().replace("[hub]", hub))
+        promises = f"[promises]\nsilence_s = {SILENCE_STEPS * options.step_s}"
+        file.write_text(file.read_text().replace("[hub]", hub).replace("[promises]", promises))
         self.machines = [self._serve(stripe) for stripe in range(options.stripes)]
 
     def start_site(self, index: int, ranks: int) -> None:
@@ -127,8 +130,7 @@ def measure(options: argparse.Namespace, region: Region, sites: int, ranks: int)
         f"| {region.removals()} | {round_s:.2f} | {sites * full_rounds / options.rounds:.1f} "
         f"| {head_s:.3f} | {port_s:.3f} | {rest_s:.3f} |"
     )
-    limit_s: float = MOST_OF_A_ROUND * ROUND_STEPS * options.step_s
-    return 0 < head_s <= limit_s and region.said["refused"] == 0
+    return 0 < head_s <= MOST_HEAD_S and region.said["refused"] == 0
 
 
 def main() -> int:
