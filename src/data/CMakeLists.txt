@@ -1,1 +1,1 @@
-headwater_library(data LINK hw_base)
+headwater_library(data LINK hw_base hw_numeric)

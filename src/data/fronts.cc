@@ -10,17 +10,39 @@ namespace {
 
 constexpr std::uint32_t kWidest = 62;
 
+Counts Trimmed(Counts counts) {
+  while (!counts.empty() && counts.back() == 0) counts.pop_back();
+  return counts;
+}
+
 // Fronts that are no multiple of the unit are listed in full.
 proto::DataDone CodeIn(std::uint64_t unit, const Spans& fronts, Ranges others) {
-  std::vector<std::uint64_t> counts;
+  Counts counts;
   for (const Span& front : fronts) {
     counts.push_back(front.count() % unit == 0 ? front.count() / unit : 0);
     if (counts.back() > 0) others.Remove(front);
   }
-  while (!counts.empty() && counts.back() == 0) counts.pop_back();
   proto::DataDone done;
   *done.mutable_others() = Encode(others);
-  if (counts.empty()) return done;
+  PutFronts(Trimmed(std::move(counts)), unit, done);
+  return done;
+}
+
+Counts FrontsOf(const proto::DataDone& done) {
+  const std::uint32_t width = done.width();
+  Counts counts(width == 0 || width > kWidest ? 0 : 8 * done.fronts().size() / width);
+  for (std::size_t bit = 0; bit < counts.size() * width; ++bit) {
+    const std::uint64_t byte = static_cast<std::uint8_t>(done.fronts()[bit / 8]);
+    counts[bit / width] |= ((byte >> (bit % 8)) & 1U) << (bit % width);
+  }
+  for (std::uint64_t& count : counts) count *= done.unit();
+  return Trimmed(std::move(counts));
+}
+
+}  // namespace
+
+void PutFronts(const Counts& counts, std::uint64_t unit, proto::DataDone& done) {
+  if (counts.empty()) return;
   const auto width = static_cast<std::uint32_t>(std::bit_width(std::ranges::max(counts)));
   std::vector<std::uint8_t> bytes((counts.size() * width + 7) / 8);
   for (std::size_t bit = 0; bit < counts.size() * width; ++bit) {
@@ -29,10 +51,15 @@ proto::DataDone CodeIn(std::uint64_t unit, const Spans& fronts, Ranges others) {
   done.set_unit(unit);
   done.set_width(width);
   done.set_fronts(bytes.data(), bytes.size());
-  return done;
 }
 
-}  // namespace
+Counts TakeFronts(proto::DataDone& done) {
+  Counts fronts = FrontsOf(done);
+  done.clear_unit();
+  done.clear_width();
+  done.clear_fronts();
+  return fronts;
+}
 
 proto::DataDone CodeDone(const Ranges& lease, const Ranges& done) {
   Spans fronts;
@@ -58,15 +85,11 @@ proto::DataDone CodeDone(const Ranges& lease, const Ranges& done) {
 
 Ranges ReadDone(const Ranges& lease, const proto::DataDone& done) {
   Ranges places;
-  const std::size_t bits = done.width() <= kWidest ? 8 * done.fronts().size() : 0;
-  std::size_t bit = 0;
-  for (auto span = lease.begin(); span != lease.end() && bit + done.width() <= bits; ++span) {
-    std::uint64_t count = 0;
-    for (std::uint32_t digit = 0; digit < done.width(); ++digit, ++bit) {
-      const std::uint64_t byte = static_cast<std::uint8_t>(done.fronts()[bit / 8]);
-      count |= ((byte >> (bit % 8)) & 1U) << digit;
-    }
-    places.Add(Span{span->first, span->first + std::min(span->count(), count * done.unit())});
+  auto span = lease.begin();
+  for (const std::uint64_t front : FrontsOf(done)) {
+    if (span == lease.end()) break;
+    places.Add(Span{span->first, span->first + std::min(span->count(), front)});
+    ++span;
   }
   places.Add(lease.Within(Ranges(done.others())));
   return places;

@@ -9,6 +9,12 @@
 
 namespace headwater::data {
 
+using Counts = std::vector<std::uint64_t>;
+
+void PutFronts(const Counts& counts, std::uint64_t unit, proto::DataDone& done);
+// Takes them out of a message of CodeDone. They count places, and the last isn't zero.
+[[nodiscard]] Counts TakeFronts(proto::DataDone& done);
+
 // `lease` is the region's before the delta, and has all of `done`.
 [[nodiscard]] proto::DataDone CodeDone(const Ranges& lease, const Ranges& done);
 // It gives only places of `lease`, whatever the message says.

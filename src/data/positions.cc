@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "data/fronts.h"
+#include "data/joint_fronts.h"
 #include "data/order.h"
 
 namespace headwater::data {
@@ -41,7 +42,7 @@ void Positions::Follow(const proto::Manifest& manifest, const OnDone& on_done) {
     whole_at_ = index_;
   }
   for (const proto::Judgement& judgement : manifest.judgements()) {
-    for (const proto::DataDone& done : judgement.samples()) {
+    for (const proto::DataDone& done : SplitFronts(judgement.samples())) {
       const Ranges places = Finish(judgement.delta().region(), done);
       if (on_done) on_done(judgement, done, places);
     }
@@ -70,6 +71,7 @@ void Positions::Judge(proto::Judgement& judgement) {
     *done.mutable_repeats() = Encode(repeats);
     Finish(region, done);
   }
+  *judgement.mutable_samples() = JoinFronts(judgement.samples());
   judgement.mutable_tally()->clear_trained();
 }
 

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "data/fronts.h"
+#include "data/joint_fronts.h"
 #include "data/order.h"
 #include "data/trained.h"
 
@@ -87,6 +88,60 @@ TEST(Fronts, OneOddSiteDoesNotCostTheOthersTheirFewBits) {
   }
   EXPECT_LT(CodeDone(lease, done).ByteSizeLong(), 60U);
   EXPECT_EQ(ReadDone(lease, CodeDone(lease, done)), done);
+}
+
+// Twelve sites have made some steps. Each set has a rate of its own, and a few ranges stand still.
+struct MixedDelta {
+  explicit MixedDelta(std::mt19937_64& random) {
+    std::vector<std::uint64_t> steps(12);
+    for (std::uint64_t& each : steps) each = 1 + random() % 7;
+    for (std::uint32_t set = 30; set > 3; set -= 1 + random() % 3) {
+      const std::uint64_t tenths = random() % (std::uint64_t{1} << random() % 16);
+      std::uint64_t first = 0;
+      for (const std::uint64_t each : steps) {
+        first += 1'000'000;
+        leases[set].Add(Span{first, first + 500'000});
+        const std::uint64_t from = first + (random() % 50 == 0 ? 9 : 0);
+        done[set].Add(Span{from, from + (each * tenths + random() % 10) / 10});
+      }
+      proto::DataDone& coded = *samples.Add() = CodeDone(leases[set], done[set]);
+      coded.set_set(set);
+      if (set % 7 == 0) *coded.mutable_repeats() = Encode(Spans{{0, set}});
+    }
+  }
+
+  std::map<std::uint32_t, Ranges> leases;
+  std::map<std::uint32_t, Ranges> done;
+  Samples samples;
+};
+
+TEST(Fronts, ThoseOfAMixtureAreJoinedAndReadBackExactly) {
+  for (std::uint64_t seed = 0; seed < 500; ++seed) {
+    std::mt19937_64 random(seed);
+    const MixedDelta delta(random);
+    const Samples joint = JoinFronts(delta.samples);
+    ASSERT_TRUE(std::ranges::all_of(joint, [](const auto& each) { return each.width() == 0; }));
+    std::map<std::uint32_t, Ranges> read;
+    for (const proto::DataDone& done : SplitFronts(joint)) {
+      ASSERT_TRUE(read.emplace(done.set(), ReadDone(delta.leases.at(done.set()), done)).second);
+      ASSERT_EQ(CountOf(Decode(done.repeats())), done.set() % 7 == 0 ? done.set() : 0);
+    }
+    ASSERT_EQ(read, delta.done);
+  }
+}
+
+TEST(Fronts, AnyJointBytesGiveOnlyPlacesOfTheLease) {
+  const Ranges lease(Spans{{10, 20}, {50, 90}});
+  for (std::uint64_t seed = 0; seed < 2000; ++seed) {
+    std::mt19937_64 random(seed);
+    Samples joint;
+    std::string& bytes = *joint.Add()->mutable_fronts();
+    bytes.resize(1 + random() % 40);
+    for (char& byte : bytes) byte = static_cast<char>(random() % 3 == 0 ? 0 : random());
+    for (const proto::DataDone& done : SplitFronts(joint)) {
+      ASSERT_TRUE(ReadDone(lease, done).Without(lease).empty());
+    }
+  }
 }
 
 TEST(Order, EachPassHasEachSampleOnceAndKeepsBlocksWhole) {

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <cmath>
 #include <ctime>
+#include <numeric>
 #include <random>
 
 #include "data/leased_run.h"
@@ -20,6 +22,7 @@ struct Options {
   std::uint32_t regions = 32;
   std::uint64_t versions = 600'000;
   std::uint32_t sets = 1;
+  double skew = 0;
   std::uint64_t crash_every = 100;
 };
 
@@ -34,8 +37,15 @@ void Measure(const Options& options) {
   }
   DataOptions data{
       .batch = static_cast<std::uint64_t>(static_cast<double>(options.samples) / steps) + 1};
-  for (std::uint32_t set = 0; set < options.sets; ++set) {
-    data.sets.push_back({.name = std::to_string(set), .size = options.samples / options.sets});
+  std::vector<double> weights(options.sets);
+  for (std::uint32_t set = 0; set < options.sets; ++set)
+    weights[set] = std::pow(set + 1, -options.skew);
+  const double all = std::reduce(weights.begin(), weights.end());
+  for (const double weight : weights) {
+    data.sets.push_back(
+        {.name = std::to_string(data.sets.size()),
+         .size = static_cast<std::uint64_t>(static_cast<double>(options.samples) * weight / all),
+         .weights = {{0, weight}}});
   }
   for (std::uint32_t site = 0; site < options.sites; ++site) {
     run.AddSite(site % options.regions, steps_s[site], data);
@@ -87,6 +97,8 @@ int main(int count, char** words) try {
   app.add_option("--regions", options.regions)->check(CLI::Range(1, 32));
   app.add_option("--versions", options.versions, "About so many")->check(CLI::PositiveNumber);
   app.add_option("--sets", options.sets, "Mixed in each batch")->check(CLI::Range(1, 512));
+  app.add_option("--skew", options.skew, "Set n has the size and weight n^-skew")
+      ->check(CLI::Range(0.0, 2.0));
   app.add_option("--crash-every", options.crash_every,
                  "Versions between sites' crashes. Each tenth takes its hub along")
       ->check(CLI::PositiveNumber);
