@@ -73,6 +73,7 @@ class Region:
             step_s=self._options.step_s,
         )
         command = [str(ROOT / "build/bin/bench-ranks"), *settings]
+        command += ["--flat"] if self._options.flat else []
         site = self._stack.enter_context(running(command, self._cores, self._run / f"{index}.log"))
         threading.Thread(target=self._listen, args=(site.stdout,), daemon=True).start()
 
@@ -142,6 +143,7 @@ def main() -> int:
     add("--stripes", type=int, default=4)
     add("--values", type=float, default=1e6)
     add("--tensors", type=int, default=24)
+    add("--flat", action="store_true", help="a rank holds one range of the model, as in a pipeline")
     add("--step-s", type=float, default=0.4)
     add("--rounds", type=int, default=12, help="that are measured")
     add("--patience-s", type=float, default=120, help="for each phase")

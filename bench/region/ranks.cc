@@ -23,6 +23,7 @@ struct Options {
   std::uint64_t values = 1'000'000;
   std::uint64_t tensors = 24;
   double step_s = 0.4;
+  bool flat = false;
 };
 
 void Say(const std::string& line) {
@@ -39,7 +40,7 @@ SiteEvents EventsOfFirstRank() {
   return events;
 }
 
-// It holds a part of every tensor, as under FSDP, so it needs every stripe.
+// Unless it is flat, it holds a part of every tensor, as under FSDP, so it needs every stripe.
 class Rank {
  public:
   void Join(const Options& options, std::uint32_t index) {
@@ -49,13 +50,17 @@ class Rank {
                      .ranks = options.ranks,
                      .events = index == 0 ? EventsOfFirstRank() : SiteEvents()};
     const std::uint64_t rows = options.values / options.tensors / kColumns;
-    const std::uint64_t first = rows * kColumns * index / options.ranks;
-    const std::uint64_t count = rows * kColumns * (index + 1) / options.ranks - first;
-    weights_.assign(count * options.tensors, 1);
+    const std::uint64_t size = rows * kColumns;
+    const std::uint64_t split = options.flat ? size * options.tensors : size;
     for (std::uint64_t tensor = 0; tensor < options.tensors; ++tensor) {
+      const std::uint64_t start = options.flat ? tensor * size : 0;
+      const auto first_of = [&](std::uint32_t rank) {
+        return std::clamp(split * rank / options.ranks, start, start + size) - start;
+      };
+      std::vector<float>& part = weights_.emplace_back(first_of(index + 1) - first_of(index), 1.0F);
       const TensorSpec spec{.name = fmt::format("model.layers.{}.mlp.down_proj.weight", tensor),
                             .shape = {rows, kColumns}};
-      site.tensors.push_back({spec, weights_.data() + tensor * count, first, count});
+      site.tensors.push_back({spec, part.data(), first_of(index), part.size()});
     }
     site_ = Site::Join(std::move(site));
   }
@@ -64,12 +69,14 @@ class Rank {
   StepPlan Plan() { return (*site_)->Plan(); }
 
   Status Step(const StepPlan& plan) {
-    for (std::size_t at = 0; at < weights_.size(); at += 61) weights_[at] -= 1e-4F * weights_[at];
+    for (std::vector<float>& part : weights_) {
+      for (std::size_t at = 0; at < part.size(); at += 61) part[at] -= 1e-4F * part[at];
+    }
     return (*site_)->Step(1000, plan);
   }
 
  private:
-  std::vector<float> weights_;
+  std::deque<std::vector<float>> weights_;
   Result<std::unique_ptr<Site>> site_ = Error{ErrorCode::kUnavailable, "it has not joined"};
 };
 
@@ -108,6 +115,7 @@ int Main(int argc, char** argv) {
   app.add_option("--values", options.values)->check(CLI::PositiveNumber);
   app.add_option("--tensors", options.tensors)->check(CLI::PositiveNumber);
   app.add_option("--step-s", options.step_s)->check(CLI::PositiveNumber);
+  app.add_flag("--flat", options.flat);
   CLI11_PARSE(app, argc, argv);
   fmt::print(stderr, "{}\n", Train(options).error().message);
   return 1;
