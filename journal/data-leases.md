@@ -35,8 +35,20 @@ A discounted update's samples are done. Training them again would put them into 
 A plain range for each site takes about 7 bytes a version, against the 4 of its tally, which would double the ledger (calculated). Coding against the region's lease leaves
 one small number for each site, of about 4 bits. [The benchmark](../docs/benchmarks.md#what-handing-out-data-costs) gives 12 to 13%.
 
-A mixture misses the goal of a quarter. Its parts of a batch share no unit, and each set has its own header in each judgement. Four sets in every batch added 75% at 96 sites.
-Taking each batch from one set would restore the unit, but would change what a step trains on, so we didn't.
+A mixture's parts of a batch share no unit, and at first each set had its own header in each judgement. Taking each batch from one set would restore the unit,
+but would change what a step trains on, so we didn't. Instead, all sets' fronts are coded together, as steps times a rate plus a small rest. That loses nothing, so P9 is as it was.
+
+| `bench-leases --samples 25000000 --versions 1000 --sites 96 --regions 8` | Each set apart | Together |
+|---|---|---|
+| `--sets 4` | 72% | 33% |
+| `--sets 4 --skew 1` | 69% | 33% |
+| `--sets 10 --skew 1` | 158% | 68% |
+| `--sets 30 --skew 1` | 468% | 257% |
+
+**That still misses the goal of a quarter.** A quarter is 22 bits for each site and version, and rounding alone takes about one bit for each set. The ledger also doesn't know which
+site has which range, so steps are listed again wherever two sets' ranges lie in another order. The last row is 2.5 kB a version, or 1.5 GB in 600,000 versions.
+
+The last two rows also had 19,103 and 713,040 recorded repeats, and waits of 93 and 510 s, with either coding. We have not found why.
 
 That coding can't be read without the state before it. Restores need old states too, and so does a hub that starts. Putting the whole state into every 128th entry serves all three,
 and leaves `Ledger` and its snapshot with no state of ours. Fragments stay near one for each site, since both tiers hand out their lowest free places first.
