@@ -67,7 +67,6 @@ before its process ended.
 
 ## Where the next changes go
 
-- **Survivors that keep their state.** One branch of `HeadLife::OnTick` turns a lost stripe into the hub's end. `Crew` already fills each seat
-  by itself, so it can stay with a serving head and fill only that seat. A worker would go back to gathering without a `Close`.
+- **Survivors that keep their state** have since been built, in `Crew`: see [shifts](shifts.md).
 - **Warm spares.** A spare's only effects are `Listen` and `StopListening`. Following the model is one more stage beside those.
 - **Planned handovers.** `LifeCycle::OnLeave` knows the stage, and whether a borrower needs the disk. A handover goes before its `Finish`.

@@ -6,7 +6,7 @@
 
 **Cause.** A restarted hub adopted no version while a site was giving it the regional model, with no time limit.
 
-**Fix.** It waits for 2 s and the time that the model takes at 1 Gbit/s. A later gift is still used if the hub has no version by then.
+**Fix.** It waits for 2 s and the time that the model takes at 1 Gbit/s, or [at the pace of the sites' rounds](../shifts.md#rounds-go-on-from-a-sites-model). A later gift is still used if the hub has no version by then.
 
 **Test.** `Resuming.ASiteThatIsSlowToGiveItsModelDoesNotHoldUpAHubThatHasAVersion`.
 

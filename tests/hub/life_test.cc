@@ -70,6 +70,17 @@ TEST(LifeCycle, AStopWaitsAWhileForABorrowerAndThenOnlyForALoan) {
   EXPECT_TRUE(is_over(Lending::kPossible, 1min));
 }
 
+TEST(LifeCycle, AWorkerThatLosesItsHeadAwaitsTheNextUnlessItWasAskedToStop) {
+  for (const bool asked : {false, true}) {
+    LifeCycle life = Gathering(false);
+    life.OnStarted();
+    if (asked) std::ignore = life.OnLeave(Lending::kNo, kNow);
+    const LifeCycle::Effects effects = life.OnEnded({"the head went", Ending::Next::kAwaitHead});
+    EXPECT_EQ(Has<LifeCycle::Regather>(effects), !asked);
+    EXPECT_EQ(life.over(), asked);
+  }
+}
+
 TEST(HeadLife, WithoutSparesAGrantIsPassedOnOnlyOnceTheHubIsWhole) {
   HeadLife life({}, kNow);
   life.OnProgress({.incarnation = 7});
