@@ -62,7 +62,7 @@ class Data:
         With `in_worker`, a DataLoader's worker reads those. A data set that opens its files at the
         first read needs that, or the workers of your own loader would all share them.
         """
-        if not (hasattr(rows, "__len__") and hasattr(rows, "__getitem__")):
+        if isinstance(rows, str) or not (hasattr(rows, "__len__") and hasattr(rows, "__getitem__")):
             raise HeadwaterError(
                 f"a {type(rows).__name__} has no rows by index. For a stream, use site.stream"
             )

@@ -132,6 +132,7 @@ def test_bad_requests_name_their_cause(run):
     site, data = Tally(run, 8).site, Data("rows", 8)
     for ask, cause in [
         (lambda: Data.of([]), "size is 0"),
+        (lambda: Data.of("corpus.bin"), "a str has no rows"),
         (lambda: Data.of(iter([1])), "no rows by index"),
         (lambda: Data.of(Changing(range(9))), "differs each time"),
         (lambda: Data("a", 8, passes=0), "passes is 0"),
