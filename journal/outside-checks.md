@@ -14,6 +14,33 @@ It was done three times: for release 0.1.0, again with stripes, spares and the o
 | Mark a buffer as well as a parameter | Undoing momentum and allowing for the codec | Buffers cross the WAN exactly, so default settings get a tight check. The lossy codec itself is left to the lab |
 | Learn reachability from UDP probes | A list of the faults | Any tool can then cause the faults |
 
+## The check of P9
+
+**The promises.** A version has each sample of a pass at most once, apart from recorded repeats. A done pass has every sample that isn't barred.
+Lost, refused and undone work returns its samples. A restarted site needs no state. `headwater data` lists exactly what the model holds.
+
+**Method.** Each step adds 1 to a value of its own, and logs its samples. With lossless codecs, the last export then says which steps it holds.
+Their samples must equal those that `headwater data --samples` lists, with every repeat. The checker shares no code with the product, and is not in this repository.
+
+Six NumPy sites in three regions mixed three sets: one of one pass, one of three, and one that only two sites had. One step in 1,000 was NaN. Sites were killed, paused
+and made to leave. Hubs were killed, paused, stopped, wiped and cut off for up to 27 s. The operator drained, restored and barred samples. Four runs had hubs of two machines.
+
+| What ran | Result |
+|---|---|
+| 13 such runs with 139 faults and commands, five at 7d98a0b and eight at b4a00bf | Every pass ended, and the model and the ledger agreed on every sample |
+| Two sites of two ranks with workers, with a kill, a pause and a hub's crash: three plain jobs and two Trainers | The export had exactly the listed rows, and the ledger listed none twice |
+| The same faults, with two Trainers of one rank on a stream of 60 files | 16 rows of done files were in no version, and 528 of the 4,816 rows drawn were repeats. The manual allows both |
+| One Trainer in eight forms, such as early ends of epochs, a set smaller than a batch, and `auto_find_batch_size` | No row was listed that wasn't trained |
+| The GPT and Trainer examples, today's and those of release 0.2.0, with two members | All ran |
+
+**Found.** [Loops that left an iteration lost or repeated samples](bugs/left-iteration-loses-samples.md), [three things can keep a pass from ending](bugs/pass-does-not-end.md),
+and `Data.of` took a path for a set of its characters.
+
+**False alarms.** Three runs stalled until we resumed them by hand, since the load had only restarted its drained hubs. A short loop twice passed its limit of 45 s.
+The second time we measured why: importing torch and starting the loader took 40 s on the starved cores.
+
+**Not shown.** Versions before the last, lossy codecs, spares, restriping, cuts of an hour, torchtitan and the C++ calls.
+
 ## The check of release 0.3.0
 
 This release promises that a version holds each applied delta whole, also under the default codecs. Earlier checks judged values only with lossless codecs.
