@@ -45,11 +45,11 @@ With the others, all 15,360 connections were up after 59 s and no site was remov
 
 ## A site's join
 
-A model goes out in 16 portions, and the hub keeps a copy of only one or two. The first rank that was ready made the hub drop a copy, so slower ranks
-had to wait until that portion was copied again. A site's ranks now move on together.
+128 ranks joined a model of 200M values, or 0.8 GB, in 5.9 s. On a fuller machine, 400M values took 18 s. At the 1.3 ns a byte that `plan` allows a hub,
+0.8 GB need 1 s of its CPU. We have no profile of the rest, so **the worst cause of the 66 to 102 s at 13B is not found.**
 
-We took that for the worst cause of the 66 to 102 s at 13B, but have not shown it. With 128 ranks that hold equal parts of every tensor, two joins made 31 copies both
-before and after. At 400M values, or 1.6 GB, a join took 18 s before and 23 s after, on a full machine. In a calmer minute, 200M values took 5.9 s.
+We guessed that fast ranks make the hub drop a portion's copy before slow ranks have it, and made a site's ranks move on together. That was wrong, or small.
+Two real joins made 31 copies either way, and the later one took 23 s in place of 18. Simulated ranks of very uneven speed needed 16 copies in place of 17. We took it out.
 
 ## 400B values on 48 sites of 256 ranks
 

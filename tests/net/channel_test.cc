@@ -6,6 +6,7 @@
 #include <openssl/ssl.h>
 #include <poll.h>
 
+#include <deque>
 #include <random>
 #include <thread>
 
@@ -147,16 +148,13 @@ TEST_F(ChannelTest, ABadFrameClosesOnlyItsConnection) {
 
 TEST_F(ChannelTest, AHerdWaitsForItsHandshakesAndNoneIsPushedOut) {
   const TlsContext site = authority_.Issue(Role::kSite, "oslo");
-  const auto dial = [&]() -> asio::awaitable<bool> {
-    const auto channel = co_await Channel::Dial(site, address_, 60s);
-    co_return channel.ok();
+  std::deque<Raw> herd;
+  while (herd.size() < kMaxPendingHandshakes + 200) herd.emplace_back(*this, site);
+  const auto let_the_door_work = [this]() -> asio::awaitable<void> {
+    for (int turn = 0; turn < 5000; ++turn) co_await asio::post(io_, asio::use_awaitable);
   };
-  std::promise<void> together;
-  asio::post(io_, [go = together.get_future().share()] { go.wait(); });
-  std::vector<std::future<bool>> dials(kMaxPendingHandshakes + 100);
-  for (auto& each : dials) each = asio::co_spawn(io_, dial(), asio::use_future);
-  together.set_value();
-  EXPECT_EQ(std::ranges::count_if(dials, [](auto& each) { return !each.get(); }), 0);
+  asio::co_spawn(io_, let_the_door_work(), asio::use_future).get();
+  EXPECT_EQ(SSL_connect(herd.front().ssl()), 1);
 }
 
 TEST_F(ChannelTest, DialGivesUpOnASilentPeer) {

@@ -64,25 +64,6 @@ TEST(ModelFeed, JoinsAreLimitedBySitesAndNotByRanks) {
   EXPECT_EQ(feed.Advance().transfers.size(), 5 * ModelFeed::kWholeTransfers);
 }
 
-TEST(ModelFeed, RanksOfUnevenSpeedNeedOneCopyOfEachPortion) {
-  ModelFeed feed;
-  const auto layout = std::make_shared<Layout>(*Layout::Of({{"weight", {1 << 20}}}));
-  feed.Publish({.layout = layout, .label = {.hub_nonce = kNonce, .round = 1}}, {});
-  for (ConnectionId rank = 1; rank <= 8; ++rank) feed.Subscribe(rank, {.name = "big"});
-  std::multimap<std::uint64_t, ConnectionId> arrivals;
-  std::uint32_t copies = 0;
-  for (std::uint64_t tick = 0; tick < 10'000; ++tick) {
-    while (const auto arrived = arrivals.extract(tick)) feed.Sent(arrived.mapped());
-    const ModelFeed::Effects effects = feed.Advance();
-    for (const auto& [to, header] : effects.transfers) arrivals.emplace(tick + 3 * to, to);
-    if (!effects.copy) continue;
-    feed.Copied(1);
-    ++copies;
-  }
-  for (ConnectionId rank = 1; rank <= 8; ++rank) EXPECT_TRUE(feed.has_model(rank));
-  EXPECT_EQ(copies, kMostPortions);
-}
-
 // The copy that the first site got is still there when a version brings the unit.
 TEST(ModelFeed, ASiteThatJoinsJustAfterTheFirstWorkGetsTheRunsUnit) {
   ModelFeed feed;

@@ -125,12 +125,8 @@ ModelFeed::Effects ModelFeed::Advance() {
   Effects effects;
   if (all_served_) return effects;
   std::set<std::string_view> joining;
-  // A site trains only once all its ranks have the model, so it gains nothing by one that runs
-  // ahead.
-  std::set<std::string_view> owed;
   for (const auto& [connection, follower] : followers_) {
     if (follower.fetches_whole()) joining.insert(follower.site);
-    if (WillTakeCopy(follower)) owed.insert(follower.site);
   }
   std::map<std::uint32_t, Portions> awaited;  // By how many a model has.
   for (auto& [connection, follower] : followers_) {
@@ -144,7 +140,7 @@ ModelFeed::Effects ModelFeed::Advance() {
     if (const std::optional<Choice> choice = Next(follower, has_place)) {
       effects.transfers.push_back({connection, Begin(follower, *choice)});
       if (follower.fetches_whole()) joining.insert(follower.site);
-    } else if (has_place && !owed.contains(follower.site)) {
+    } else if (has_place) {
       awaited[follower.of_portions] |= ~follower.portions;
     }
   }
@@ -234,12 +230,6 @@ const ModelFeed::Published* ModelFeed::Find(std::uint64_t round) const {
 const ModelFeed::Published* ModelFeed::DifferenceAfter(std::uint64_t round) const {
   const Published* next = Find(round + 1);
   return next != nullptr && next->difference ? next : nullptr;
-}
-
-// Once the portion that is on its way to the rank has been sent.
-bool ModelFeed::WillTakeCopy(const Follower& follower) const {
-  return follower.sending_portion.value_or(portion()) != portion() && follower.sending == copy_ &&
-         follower.of_portions == portions() && !follower.portions[portion()];
 }
 
 // Only one copy is larger than usual.

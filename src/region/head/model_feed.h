@@ -104,7 +104,6 @@ class ModelFeed {
   [[nodiscard]] const Published& newest() const { return recent_.back(); }
   [[nodiscard]] const Published* Find(std::uint64_t round) const;
   [[nodiscard]] std::uint64_t OldestVersionToBeginAt() const;
-  [[nodiscard]] bool WillTakeCopy(const Follower& follower) const;
   [[nodiscard]] bool CanCopy(std::uint32_t portions) const;
   void BeginCopy(std::uint32_t portions, Portions awaited);
   [[nodiscard]] std::size_t DifferencesToKeep() const;
