@@ -255,8 +255,6 @@ std::size_t FrameBytes(ByteView bytes) {
   return size;
 }
 
-float Coarseness(ByteView frame) { return Widened(HeaderOf(frame).coarseness); }
-
 bool InspectFrame(ByteView& bytes, std::size_t count, double& sum_of_squares) {
   const TileScratch values(count);
   if (!AddFrame(bytes, 1, *values)) return false;

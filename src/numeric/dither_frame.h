@@ -20,8 +20,6 @@ std::size_t EncodeFrame(double bits, std::uint64_t seed, std::span<float> values
 
 // Of the frame at the front of `bytes`, by its header. It may be more than they hold.
 std::size_t FrameBytes(ByteView bytes);
-// A valid frame's steps over its values' mean magnitudes.
-float Coarseness(ByteView frame);
 
 // These take one frame off the front of `bytes`, and fail if it is not valid. The last reads only
 // its map, and is as NoiseOf.

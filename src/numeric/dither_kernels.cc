@@ -90,7 +90,8 @@ void FeedBackKernel(std::span<const float> work, float share, std::span<float> r
   });
 }
 
-void FadeKernel(std::span<const float> work, float share, std::span<float> rest) {
+void KeepRestKernel(std::span<const float> work, std::span<const float> later,
+                    std::span<float> rest) {
   for (std::size_t first = 0; first < work.size(); first += kBlockValues) {
     const auto is_idle = [&](std::size_t at) {
       return hn::Eq(hn::LoadU(kFloat, &work[at]), hn::Zero(kFloat));
@@ -99,10 +100,9 @@ void FadeKernel(std::span<const float> work, float share, std::span<float> rest)
     for (std::size_t at = first; at < first + kBlockValues; at += kLanes) {
       idle += hn::CountTrue(kFloat, is_idle(at));
     }
-    if (idle == 0 && share == 1) continue;
     const bool keeps_all = idle == kBlockValues;
     for (std::size_t at = first; at < first + kBlockValues; at += kLanes) {
-      const Reals kept = hn::Mul(hn::LoadU(kFloat, &rest[at]), hn::Set(kFloat, share));
+      const Reals kept = hn::Add(hn::LoadU(kFloat, &rest[at]), hn::LoadU(kFloat, &later[at]));
       hn::StoreU(keeps_all ? kept : hn::IfThenZeroElse(is_idle(at), kept), kFloat, &rest[at]);
     }
   }
@@ -119,7 +119,7 @@ HWY_EXPORT(SurveyKernel);
 HWY_EXPORT(PackKernel);
 HWY_EXPORT(AddLevelsKernel);
 HWY_EXPORT(FeedBackKernel);
-HWY_EXPORT(FadeKernel);
+HWY_EXPORT(KeepRestKernel);
 
 void dither::Survey(std::span<const float> values, std::span<BlockSurvey> blocks) {
   HWY_DYNAMIC_DISPATCH(SurveyKernel)(values, blocks);
@@ -138,8 +138,9 @@ void dither::FeedBack(std::span<const float> work, float share, std::span<float>
   HWY_DYNAMIC_DISPATCH(FeedBackKernel)(work, share, rest);
 }
 
-void dither::Fade(std::span<const float> work, float share, std::span<float> rest) {
-  HWY_DYNAMIC_DISPATCH(FadeKernel)(work, share, rest);
+void dither::KeepRest(std::span<const float> work, std::span<const float> later,
+                      std::span<float> rest) {
+  HWY_DYNAMIC_DISPATCH(KeepRestKernel)(work, later, rest);
 }
 
 }  // namespace headwater

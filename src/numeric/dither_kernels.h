@@ -28,8 +28,8 @@ void AddLevels(const Map& map, std::span<const float> levels, float coarseness, 
 // rest = work + share * rest.
 void FeedBack(std::span<const float> work, float share, std::span<float> rest);
 
-// rest *= share. It becomes zero where a block has work and a value has none, since that value
+// rest += later. It becomes zero where a block has work and a value has none, since that value
 // would otherwise take on the block's noise for ever.
-void Fade(std::span<const float> work, float share, std::span<float> rest);
+void KeepRest(std::span<const float> work, std::span<const float> later, std::span<float> rest);
 
 }  // namespace headwater::dither

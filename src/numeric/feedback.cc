@@ -6,7 +6,6 @@
 
 #include "base/check.h"
 #include "numeric/codec.h"
-#include "numeric/dither_frame.h"
 #include "numeric/dither_kernels.h"
 #include "numeric/kernels.h"
 #include "numeric/tiles.h"
@@ -17,15 +16,17 @@ namespace {
 // In squares. The noise of a far larger run would drown this one's work. And where all work ends,
 // so does noise.
 constexpr double kMostOverWork = 2;
-// Noise that is coded again comes back at a quarter of the coarseness times its size. Above this
-// coarseness, at about 1 bit, only a part is fed back, so that it still dies out.
-constexpr float kCoarsenessFedInFull = 3.6F;
 // An idle block's noise is taken back until it is this far below the tile's work.
 constexpr double kLeastOfWork = 0x1p-14;
 constexpr std::size_t kLeastIdleBlocks = 4;
 // From here on there is too little noise to feed on itself, whatever sites make of it.
 constexpr double kHarmlessBits = 4;
 constexpr double kUnfedBits = 5;
+
+// Noise that is coded again makes new noise, of D times its squares. So the least stays in all if a
+// run takes back 1 / (1 + D) of it, and leaves the remainder to the next ones. This is that share
+// for the dither's measured D.
+double ShareAtOnce(double bits) { return 1 - 1.5 * std::exp2(-2 * std::max(bits, kDitherBitsMin)); }
 
 // The idle blocks that only keep their noise this time. A block takes as many bits for noise as for
 // work, so there is a turn for only one idle block to two busy ones, and the loudest go first.
@@ -70,6 +71,7 @@ Bytes EncodeWithFeedback(Codec codec, std::span<const float> work, std::span<flo
   Swap(waiting, rest, *aside);
 
   if (unfed != nullptr && work_squares != 0) *unfed = {};
+  const TileScratch later(work.size());
   if (const double squares = SumOfSquares(rest); squares > 0 && std::isfinite(squares)) {
     const double share = std::min(1.0, std::sqrt(kMostOverWork * work_squares / squares));
     if (unfed != nullptr && share < 1) {
@@ -78,16 +80,15 @@ Bytes EncodeWithFeedback(Codec codec, std::span<const float> work, std::span<flo
       *unfed = EncodeTensors({kUnfedBits}, *left, seams);
     }
     const bool halved = codec.half_feedback && codec.bits < kHarmlessBits;
-    dither::FeedBack(work, static_cast<float>(halved ? share / 2 : share), rest);
+    const double taken = halved ? share / 2 : share;
+    const double now = taken * ShareAtOnce(codec.bits);
+    AddScaled(rest, static_cast<float>(taken - now), *later);
+    dither::FeedBack(work, static_cast<float>(now), rest);
   } else {
     std::ranges::copy(work, rest.begin());
   }
   Bytes encoded = EncodeTensors(codec, rest, seams);
-  if (codec.bits != kLossless.bits) {
-    const float coarseness = dither::Coarseness(ByteView(encoded).subspan(1));
-    const float part = kCoarsenessFedInFull / std::max(coarseness, kCoarsenessFedInFull);
-    dither::Fade(work, part * part, rest);
-  }
+  if (codec.bits != kLossless.bits) dither::KeepRest(work, *later, rest);
   Swap(waiting, rest, *aside);
   return encoded;
 }

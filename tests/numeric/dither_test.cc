@@ -228,7 +228,13 @@ struct Stream {
 TEST(Feedback, KeepsTheNoiseOfManyRunsToThatOfOne) {
   Stream stream;
   for (int run = 0; run < 100; ++run) stream.Send(Gaussian(Stream::kCount, run));
-  EXPECT_LT(SumOfSquares(stream.error), 1.0 * Stream::kCount);
+  EXPECT_LT(SumOfSquares(stream.error), 0.7 * Stream::kCount);
+}
+
+TEST(Feedback, LetsNoNoisePileUpBelowOneBit) {
+  Stream stream{0.9};
+  for (int run = 0; run < 100; ++run) stream.Send(Gaussian(Stream::kCount, run));
+  EXPECT_LT(SumOfSquares(stream.error), 2.0 * Stream::kCount);
 }
 
 TEST(Feedback, IsStableAndUnbiasedAtEveryRateWithRestsDroppedAtRandom) {
@@ -248,19 +254,20 @@ TEST(Feedback, IsStableAndUnbiasedAtEveryRateWithRestsDroppedAtRandom) {
 
 // As sites do that converge within a period: each run's work takes back most of the error.
 TEST(Feedback, HalfOfItLetsNoiseFadeThatTheWorkUndoes) {
-  const auto error_after = [](bool half_feedback) {
+  const auto error_after = [](bool half_feedback, float undone) {
     Values error = Gaussian(Stream::kCount, 1);
     Values rest(error.size());
     for (std::uint64_t run = 0; run < 20; ++run) {
       Values work = error;
-      Scale(-0.7F, work);
+      Scale(-undone, work);
       const Codec codec{.bits = 1.2, .half_feedback = half_feedback, .dither = run};
       AddDecoded(EncodeWithFeedback(codec, work, rest, {}), 1, error);
     }
     return SumOfSquares(error) / Stream::kCount;
   };
-  EXPECT_LT(error_after(true), 0.01);
-  EXPECT_GT(error_after(false), 1);
+  EXPECT_LT(error_after(true, 0.7F), 0.01);
+  EXPECT_LT(error_after(true, 0.9F), 0.01);
+  EXPECT_GT(error_after(false, 0.9F), 1);
 }
 
 TEST(Feedback, NoiseEndsWhereWorkHasEnded) {
