@@ -32,6 +32,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [strong-directions](strong-directions.md) | Giving the strong directions less than the weak ones, by one inverse |
 | [rows-of-one-site](rows-of-one-site.md) | Sizing a row by the sites that moved it |
 | [delay](delay.md) | What each step of delay costs once updates are whitened |
+| [echo](echo.md) | Following steps boldly while work is noise, and slower feedback in the codec |
 | [ringing](ringing.md) | Why sites with momentum oscillated, and the cure |
 | [rule-safety](rule-safety.md) | The default rule on other models, optimizers and rates |
 | [residuals](residuals.md) | What went once the codecs held back only noise, and what thin links get in place of few bits |

@@ -8,6 +8,7 @@
 #include "base/median.h"
 #include "base/parallel.h"
 #include "global/leader/beat.h"
+#include "global/stripe/echo.h"
 #include "global/stripe/global_model.h"
 #include "numeric/codec.h"
 #include "numeric/cosine.h"
@@ -20,6 +21,12 @@ namespace {
 constexpr std::uint64_t kShards = 256;
 // Small models get fewer shards than in the product, so that they show the codec of large ones.
 constexpr std::uint64_t kLeastShardValues = 64 * kBlockValues;
+
+std::vector<Range> TilesIn(const Range& shard) {
+  std::vector<Range> tiles = CutIntoTiles(shard.count);
+  for (Range& tile : tiles) tile.first += shard.first;
+  return tiles;
+}
 
 }  // namespace
 
@@ -77,8 +84,9 @@ void UpdateRule::AdvanceTo(double now) {
       return std::min(flight.sealed_at + preview, flight.acknowledged_at) <= now;
     };
     const auto seen = static_cast<std::size_t>(std::ranges::count_if(shards_, arrived));
-    ParallelFor(threads_, seen - flight.shards_seen,
-                [&](std::size_t next) { See(index, shards_[flight.shards_seen + next]); });
+    ParallelFor(threads_, seen - flight.shards_seen, [&](std::size_t next) {
+      for (const Range& tile : TilesIn(shards_[flight.shards_seen + next])) See(index, tile);
+    });
     flight.shards_seen = seen;
   }
   while (!flights_.empty() && flights_.front().acknowledged_at <= now) {
@@ -132,6 +140,7 @@ void UpdateRule::Seal(double now, bool closing) {
     flight.deltas[index] = std::exchange(region.unsealed, Floats(sum.size(), 0.0F));
     if (closing) std::swap(flight.deltas[index], region.rest);
     alignments.push_back(Cosine().Add(flight.deltas[index], velocity_).value());
+    region.alignment = alignments.back();
     AddScaled(Send(is_last ? BitsOfLast(bits) : bits, flight.deltas[index], region.rest),
               shares.back(), sum);
   }
@@ -153,26 +162,31 @@ void UpdateRule::Seal(double now, bool closing) {
   bits_ += closing ? 0 : bits;
 }
 
-void UpdateRule::See(std::size_t flight, const Range& shard) {
+void UpdateRule::See(std::size_t flight, const Range& tile) {
   Flight& seen = flights_[flight];
   const proto::OuterRule& rule = seen.rule;
-  const std::span<float> weights = shard.Of(weights_);
-  const std::span<float> velocity = shard.Of(velocity_);
-  ApplyStep(shard.Of(seen.values), rule, velocity, weights);
-  std::ranges::copy(weights, shard.Of(seen.values).begin());
+  const std::span<float> weights = tile.Of(weights_);
+  const std::span<float> velocity = tile.Of(velocity_);
+  const Floats step(tile.Of(seen.values).begin(), tile.Of(seen.values).end());
+  ApplyStep(step, rule, velocity, weights);
+  std::ranges::copy(weights, tile.Of(seen.values).begin());
 
-  const float pull = 1 - rule.hold();
-  for (std::size_t region = 0; region < regions_.size(); ++region) {
-    if (seen.deltas[region].empty()) continue;
-    const std::span<float> model = shard.Of(regions_[region].model);
-    Scale(rule.hold(), model);
+  for (std::size_t index = 0; index < regions_.size(); ++index) {
+    if (seen.deltas[index].empty()) continue;
+    Region& region = regions_[index];
+    const auto [hold, echo] = FollowingOf(
+        step, {tile.Of(seen.deltas[index]), region.share, region.alignment}, rule.hold());
+    const float pull = 1 - hold;
+    const std::span<float> model = tile.Of(region.model);
+    Scale(hold, model);
     AddScaled(weights, pull, model);
     AddScaled(velocity, pull * rule.look_ahead(), model);
+    AddScaled(step, pull * echo, model);
     const float own_share = pull * settings_.hub.own_share;
-    AddScaled(shard.Of(regions_[region].unsealed), own_share, model);
+    AddScaled(tile.Of(region.unsealed), own_share, model);
     for (std::size_t later = flight + 1; later < flights_.size(); ++later) {
-      const Floats& delta = flights_[later].deltas[region];
-      if (!delta.empty()) AddScaled(shard.Of(delta), own_share, model);
+      const Floats& delta = flights_[later].deltas[index];
+      if (!delta.empty()) AddScaled(tile.Of(delta), own_share, model);
     }
   }
 }
@@ -183,8 +197,7 @@ Floats UpdateRule::Send(double bits, const Floats& work, Floats& rest) {
                     .dither = ++runs_sent_};
   Floats decoded(work.size(), 0.0F);
   ParallelFor(threads_, shards_.size(), [&](std::size_t index) {
-    for (Range tile : CutIntoTiles(shards_[index].count)) {
-      tile.first += shards_[index].first;
+    for (const Range& tile : TilesIn(shards_[index])) {
       AddDecoded(EncodeWithFeedback(codec, tile.Of(work), tile.Of(rest), {.first = tile.first}), 1,
                  tile.Of(decoded));
     }

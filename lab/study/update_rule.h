@@ -35,7 +35,8 @@ class UpdateRule {
     float share = 0;
     Floats model;
     Floats unsealed;
-    Floats rest;  // The noise of its last delta.
+    Floats rest;           // The noise of its last delta.
+    double alignment = 0;  // Of that delta.
     std::uint64_t versions_missed = 0;
   };
   // A version, from its seal until it is acknowledged.

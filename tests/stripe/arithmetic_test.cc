@@ -117,6 +117,24 @@ TEST_F(PredictorTest, DropsAPreviewOfAStepThatLostToAnother) {
   EXPECT_THAT(Revised(0), Each(FloatEq(kAfter)));
 }
 
+TEST_F(PredictorTest, EchoesAStepOnceAndDropsTheEchoWithAnAbandonedStep) {
+  model_.Apply(Shards(3, Constant(4)), rule_);
+  predictor_.Follow(kStep, rule_, 1);
+  predictor_.AddDelta(2, 1, Shards(3, Constant(16)));
+  constexpr float kUnseen = kAfter + 0.5F * 16;
+  ASSERT_THAT(Revised(0), Each(FloatEq(kUnseen)));
+
+  rule_.set_hold(0.5F);
+  predictor_.Expect({{{1, 2}, 2, rule_, /*own_sequence=*/2, /*own_share=*/0.125F}}, 1);
+  predictor_.AddSlice({{1, 2}, 0, Constant(4)});
+  // M = 6 and G = 7.5, and the echo is half of the step.
+  constexpr float kGuess = 7.5F + 0.25F * 6 + 0.5F * 4 + 0.5F * 8;
+  EXPECT_THAT(Revised(0), Each(FloatEq(0.3F * kUnseen + 0.7F * kGuess)));
+  EXPECT_THAT(Revised(0), Each(FloatEq(0.3F * kUnseen + 0.7F * kGuess)));
+  predictor_.Expect({}, 1);
+  EXPECT_THAT(Revised(0), Each(FloatEq(kUnseen)));
+}
+
 TEST_F(PredictorTest, MovesPartOfTheWayForEachVersionButDropsAnAbandonedStepAtOnce) {
   rule_.set_hold(0.75F);
   predictor_.Expect({{{1, 2}, 1, rule_, /*own_sequence=*/1}}, 0);

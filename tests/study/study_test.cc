@@ -52,15 +52,17 @@ TEST(UpdateRuleTest, RegionsSeeShardsBeforeTheirVersionIsAcknowledged) {
 
 // Two regions of one site run SGD with a momentum of 0.9 from different errors. Each value has its
 // own curvature, which times the rate is up to `stiffest`. Returns the largest error that is left.
-float ErrorLeftWithMomentum(const RuleSettings& settings, float stiffest = 0.9F) {
+float ErrorLeftWithMomentum(const RuleSettings& settings, float stiffest = 0.9F,
+                            std::size_t regions = 2) {
   constexpr int kSteps = 3000;
   const Floats zeros(kBlockValues, 0.0F);
-  UpdateRule rule(settings, zeros, {0.5F, 0.5F}, 1);
-  std::vector sites(2, zeros);
-  std::vector bases(2, zeros);
-  std::vector velocities{Floats(kBlockValues, 1), zeros};
+  UpdateRule rule(settings, zeros, std::vector(regions, 1 / static_cast<float>(regions)), 1);
+  std::vector sites(regions, zeros);
+  std::vector bases(regions, zeros);
+  std::vector velocities(regions, zeros);
+  velocities[0].assign(kBlockValues, 1);
   for (int now = 1; now <= kSteps; ++now) {
-    for (std::size_t site = 0; site < 2; ++site) {
+    for (std::size_t site = 0; site < regions; ++site) {
       for (std::size_t at = 0; at < kBlockValues; ++at) {
         const float stiffness = stiffest * static_cast<float>(at + 1) / kBlockValues;
         velocities[site][at] = 0.9F * velocities[site][at] - stiffness * sites[site][at];
@@ -86,7 +88,10 @@ TEST(UpdateRuleTest, SitesWithMomentumSettleAtAnyPeriodAndDelayButRingWithoutThe
     for (const double delay : {0.0, 2.0, 4.0, period, period + 4}) {
       const RuleSettings settings{
           .bits = 32, .version_steps = period, .delay_steps = delay, .preview_steps = delay};
-      EXPECT_LT(ErrorLeftWithMomentum(settings), 0.01) << period << " steps, " << delay << " late";
+      for (const std::size_t regions : {2, 5}) {
+        EXPECT_LT(ErrorLeftWithMomentum(settings, 0.9F, regions), 0.01)
+            << period << " steps, " << delay << " late, " << regions << " regions";
+      }
     }
   }
   const RuleSettings no_hold{.bits = 32,

@@ -15,7 +15,7 @@ std::optional<SealedDelta> DeltaMaker::Seal(const proto::Task::Seal& seal) {
   SealedDelta delta = region_.Seal({seal.delta().sequence(), CodecOf(seal, seal.dither())});
   if (!IsSound(delta, model_, rule_, config_)) return std::nullopt;
   predictor_.AddDelta(seal.delta().sequence(), seal.base(), delta.changes);
-  delta.alignment = predictor_.Alignment();
+  delta.alignment = predictor_.alignment();
   return delta;
 }
 

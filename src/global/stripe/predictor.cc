@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "global/leader/update_rule.h"
+#include "global/stripe/echo.h"
 #include "numeric/buffer_writes.h"
 #include "numeric/cosine.h"
 #include "numeric/kernels.h"
@@ -16,6 +17,7 @@ Predictor::Predictor(const ClusterConfig& config, const GlobalModel& model)
 
 void Predictor::AddDelta(std::uint64_t sequence, std::uint64_t base, const Shards& changes) {
   in_flight_.push_back({sequence, base, Tiled(*model_.layout(), changes)});
+  alignment_ = MeasureAlignment();
 }
 
 void Predictor::Expect(const std::vector<ComingStep>& coming, std::uint64_t chosen_version) {
@@ -107,7 +109,7 @@ void Predictor::Revise(
   });
 }
 
-double Predictor::Alignment() const {
+double Predictor::MeasureAlignment() const {
   constexpr std::uint32_t kSamples = 16;
   const Layout& layout = *model_.layout();
   Cosine cosine;
@@ -161,7 +163,23 @@ void Predictor::WriteOwnSnapshots(const Tile& tile, std::span<const float> progr
   ApplyWrites(progress, buffers);
 }
 
-// The guess is G + look-ahead * M + beta * (A + the deltas in flight).
+float Predictor::AddEcho(const Tile& tile, std::span<float> sum) const {
+  const std::vector<const Preview*> previews = PreviewsOf(tile.shard);
+  if (previews.empty() || alignment_ <= 0) return 1;
+  const Preview& newest = *previews.back();
+  const auto delta = std::ranges::find(in_flight_, newest.step.own_sequence, &InFlight::sequence);
+  if (delta == in_flight_.end()) return 1;
+  const TileScratch step(tile.values.count);
+  const TileScratch own(tile.values.count);
+  newest.slices[tile.shard].value().AddDecoded(tile.index, 1, *step);
+  delta->pieces[tile.shard].AddDecoded(tile.index, 1, *own);
+  const Following following =
+      FollowingOf(*step, {*own, newest.step.own_share, alignment_}, newest.step.rule.hold());
+  AddScaled(*step, following.echo, sum);
+  return following.hold;
+}
+
+// The guess is G + look-ahead * M + the echo + beta * (A + the deltas in flight).
 void Predictor::Predict(const Tile& tile, float hold, std::span<const float> progress,
                         std::span<float> regional) const {
   const TileScratch gap(regional);
@@ -170,6 +188,7 @@ void Predictor::Predict(const Tile& tile, float hold, std::span<const float> pro
   if (model_.layout()->holds_buffers(tile.shard))
     return WriteOwnSnapshots(tile, progress, regional);
   AddScaled(*momentum, rule.look_ahead(), regional);
+  hold = std::min(hold, AddEcho(tile, regional));
   const float discount = outlook_.has_discount() ? outlook_.discount() : 1;
   AddOwnWork(tile, progress, outlook_.outage() ? 1 : discount * config_.own_share, regional);
   if (hold == 0) return;

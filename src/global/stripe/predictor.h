@@ -31,6 +31,7 @@ struct ComingStep {
   std::uint64_t version = 0;
   proto::OuterRule rule;
   std::uint64_t own_sequence = 0;  // This region's delta in it, or zero.
+  float own_share = 0;             // That delta's.
 };
 
 struct ArrivedSlice {
@@ -53,7 +54,7 @@ class Predictor {
   void Follow(const Digest& step, const proto::OuterRule& rule, std::uint64_t settled_sequence,
               const std::optional<Sketched>& sketch = std::nullopt);
   // The cosine between the newest delta and M, from a sample of the parameters.
-  [[nodiscard]] double Alignment() const;
+  [[nodiscard]] double alignment() const { return alignment_; }
   void SetOutlook(const proto::Outlook& outlook) { outlook_ = outlook; }
   // Makes the next Revise write all of R, with no hold.
   void Forget() { shown_.clear(); }
@@ -87,6 +88,10 @@ class Predictor {
   // Gives G and M as the previews leave them, and returns the rule of the last step in them.
   const proto::OuterRule& Foresee(const Tile& tile, std::span<float> weights,
                                   std::span<float> momentum) const;
+  [[nodiscard]] double MeasureAlignment() const;
+  // Only a step that is previewed, and holds a delta of this region, has an echo. Returns the most
+  // that R may then keep of its gap.
+  float AddEcho(const Tile& tile, std::span<float> sum) const;
   // sum += share * (A + the deltas in flight).
   void AddOwnWork(const Tile& tile, std::span<const float> progress, float share,
                   std::span<float> sum) const;
@@ -102,6 +107,7 @@ class Predictor {
   Basis basis_;
   proto::OuterRule rule_;
   proto::Outlook outlook_;
+  double alignment_ = 0;
   std::deque<InFlight> in_flight_;
   std::map<std::uint64_t, Preview> previews_;  // By version.
   std::vector<Basis> shown_;                   // For each shard.

@@ -118,9 +118,11 @@ void RegionWork::Advance() {
     ComingStep& step =
         coming.emplace_back(ComingStep{StepName(agenda_.ballot(), cut.serial()), cut.version(),
                                        RuleAtPace(cut.rule(), agenda_.pace())});
-    for (const proto::DeltaId& delta : cut.deltas()) {
-      if (delta.region() == context_.self && delta.incarnation() == incarnation_) {
-        step.own_sequence = delta.sequence();
+    for (int index = 0; index < cut.deltas_size(); ++index) {
+      const DeltaId delta = FromProto(cut.deltas(index));
+      if (delta.region == context_.self && delta.incarnation == incarnation_ && !IsRest(delta)) {
+        step.own_sequence = delta.sequence;
+        step.own_share = cut.shares(index);
       }
     }
   }
