@@ -81,7 +81,8 @@ void Combiner::OnPiece(RegionId from, const DeltaId& delta, std::uint32_t shard,
   const std::shared_ptr<const Layout> layout = context_.book.layout();
   if (delta.region != from || !layout || shard >= layout->shards()) return;
   if (context_.book.Judged(NeededUntil(delta))) return;
-  flows_[from].pieces_at = context_.now();
+  // A hub sends its deltas in order. So a later one, which may take long, must not hide a loss.
+  if (!LacksPiecesBefore(delta)) flows_[from].pieces_at = context_.now();
   pieces_[delta].try_emplace(shard, std::move(bytes));
   const auto oldest = pieces_.lower_bound({from, 0, 0});
   if (std::distance(oldest, pieces_.lower_bound({from + 1, 0, 0})) > kMostDeltasOfRegion) {
@@ -206,6 +207,12 @@ std::vector<std::uint32_t> Combiner::MissingPieces(const DeltaId& delta,
     ++shard;
   }
   return missing;
+}
+
+bool Combiner::LacksPiecesBefore(const DeltaId& delta) const {
+  const DeltaId earlier{delta.region, delta.incarnation, delta.sequence - 1};
+  const proto::Cut* cut = CutHolding(agenda_, earlier);
+  return cut != nullptr && !cut->proposed() && !MissingPieces(earlier, cut->owners()).empty();
 }
 
 std::vector<std::vector<std::uint32_t>> Combiner::MissingSlices(const Task& task) const {

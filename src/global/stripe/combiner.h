@@ -49,6 +49,7 @@ class Combiner {
   template <typename Owners>
   [[nodiscard]] std::vector<std::uint32_t> MissingPieces(const DeltaId& delta,
                                                          const Owners& owners) const;
+  [[nodiscard]] bool LacksPiecesBefore(const DeltaId& delta) const;
   [[nodiscard]] std::vector<std::vector<std::uint32_t>> MissingSlices(const Task& task) const;
 
   void MixIfReady(Task& task, std::uint32_t shard);
