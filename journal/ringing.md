@@ -49,6 +49,8 @@ A test runs the product's constants on this model, and shows that it diverges wi
 With the pull, the lead needs no warm-up. A lead of min(1.35, sqrt(N)) from the first step beat the old ramp from 0.6 in 12 of 14
 settings, so the harm that we once put down to overshooting the first steps was probably ringing.
 
+A region now [doubles the pull](echo.md) while it sees that nothing swings.
+
 **No gain at the hub where sites agree.** The first whitening made a step of 1.55 times the sites' update. That rings in a single region:
 
 | The hub's gain where sites agree | 1.55 | 1.25 | 1.1 |
