@@ -23,11 +23,12 @@ Lost, refused and undone work returns its samples. A restarted site needs no sta
 Their samples must equal those that `headwater data --samples` lists, with every repeat. The checker shares no code with the product, and is not in this repository.
 
 Six NumPy sites in three regions mixed three sets: one of one pass, one of three, and one that only two sites had. One step in 1,000 was NaN. Sites were killed, paused
-and made to leave. Hubs were killed, paused, stopped, wiped and cut off for up to 27 s. The operator drained, restored and barred samples. Four runs had hubs of two machines.
+and made to leave. Hubs were killed, paused, stopped, wiped and cut off for up to 27 s. The operator drained, restored and barred samples. Five runs had hubs of two machines.
 
 | What ran | Result |
 |---|---|
 | 13 such runs with 139 faults and commands, five at 7d98a0b and eight at b4a00bf | Every pass ended, and the model and the ledger agreed on every sample |
+| Three more at 06b8693, with 15 to 60 Mbit/s inside each region | The same. One site's `leave` raised though the pass was done, since its last update was refused as stale and others had trained those samples |
 | Two sites of two ranks with workers, with a kill, a pause and a hub's crash: three plain jobs and two Trainers | The export had exactly the listed rows, and the ledger listed none twice |
 | The same faults, with two Trainers of one rank on a stream of 60 files | 16 rows of done files were in no version, and 528 of the 4,816 rows drawn were repeats. The manual allows both |
 | One Trainer in eight forms, such as early ends of epochs, a set smaller than a batch, and `auto_find_batch_size` | No row was listed that wasn't trained |
