@@ -48,7 +48,7 @@ but would change what a step trains on, so we didn't. Instead, all sets' fronts 
 **That still misses the goal of a quarter.** A quarter is 22 bits for each site and version, and rounding alone takes about one bit for each set. The ledger also doesn't know which
 site has which range, so steps are listed again wherever two sets' ranges lie in another order. The last row is 2.5 kB a version, or 1.5 GB in 600,000 versions.
 
-The last two rows also had 19,103 and 713,040 recorded repeats, and waits of 93 and 510 s, with either coding. We have not found why.
+The last two rows also had 19,103 and 713,040 recorded repeats, and waits of 93 and 510 s, with either coding. That was [a bug](bugs/many-sets-starve.md). Without it, the three rows are 31%, 70% and 189%.
 
 That coding can't be read without the state before it. Restores need old states too, and so does a hub that starts. Putting the whole state into every 128th entry serves all three,
 and leaves `Ledger` and its snapshot with no state of ours. Fragments stay near one for each site, since both tiers hand out their lowest free places first.

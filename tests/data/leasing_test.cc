@@ -210,6 +210,21 @@ TEST(Leases, AMixtureFollowsItsScheduleWithoutAWait) {
   for (const auto& site : run.sites()) EXPECT_EQ(site.waited_s, 0);
 }
 
+TEST(Leases, AMixtureOfManySetsHasNoWaitsAndNoRepeats) {
+  LeasedRun run({.tick_s = 1, .period_s = 1});
+  DataOptions options{.batch = 60};
+  for (int set = 0; set < 30; ++set) {
+    options.sets.push_back({.name = std::to_string(set), .size = 10'000});
+  }
+  for (const std::uint32_t region : {0, 0, 1}) run.AddSite(region, 0.5, options);
+  run.RunFor(100);
+  for (const auto& site : run.sites()) {
+    EXPECT_GT(site.trained, 10'000U);
+    EXPECT_EQ(site.outside, 0U);
+    EXPECT_EQ(site.waited_s, 0);
+  }
+}
+
 TEST(Leases, SetsOfOneNameAndOtherContentAreNotSplit) {
   LeasedRun run({});
   for (const char* content : {"ours", "theirs"}) {

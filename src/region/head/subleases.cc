@@ -271,7 +271,7 @@ data::Taker Subleases::TakerOf(const Party& party, const data::SetPositions& set
   return {.samples_s = stands_back && RunsOut(set) ? 0 : claim.step_samples() / step_s,
           .batch = std::clamp<std::uint64_t>(claim.batch(), 1, data::kLargestBatch),
           .unused = {party.unused.Within(tiers[0]).count(), party.unused.Within(tiers[1]).count()},
-          .in_doubt = party.holder->read < party.holder->sent};
+          .in_doubt = !party.holding->added.empty()};
 }
 
 void Subleases::Tell(std::uint64_t key, const proto::DataTerms& terms,
