@@ -128,7 +128,7 @@ class Machine final : public Hub {
     const LifeCycle::Effects effects = (life_.*event)(arguments...);
     lock.unlock();
     for (const LifeCycle::Effect& effect : effects)
-      std::visit([this](const auto& each) { Do(each); }, effect);
+      std::visit([this](const auto& each) { this->Do(each); }, effect);
   }
 
   [[nodiscard]] bool Over() {
