@@ -68,5 +68,4 @@ before its process ended.
 ## Where the next changes go
 
 - **Survivors that keep their state** have since been built, in `Crew`: see [shifts](shifts.md).
-- **Warm spares.** A spare's only effects are `Listen` and `StopListening`. Following the model is one more stage beside those.
-- **Planned handovers.** `LifeCycle::OnLeave` knows the stage, and whether a borrower needs the disk. A handover goes before its `Finish`.
+- **Warm spares and planned handovers** have [a page of their own](warm-spares.md).

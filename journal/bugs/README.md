@@ -249,7 +249,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A resumed fast Trainer made no step](resumed-fast-trainer-quits.md)
 - [One region's return passed for an outage of the whole run](return-passes-for-outage.md)
 - [Partly open: a head that returned during its spare's takeover couldn't vote in a bare majority](returning-head-cannot-vote.md)
-- [A head that wins stripe 0 back drops the rounds that its spare has made (open)](returning-head-drops-rounds.md)
+- [Partly open: a head that wins stripe 0 back drops the rounds that its spare has made](returning-head-drops-rounds.md)
 - [A worker that came back late dropped work that had receipts](returning-worker-drops-receipts.md)
 - [A worker that won its stripe back dropped the rounds that the spare had made](returning-worker-drops-rounds.md)
 - [A `revoke` beside another erased its line, and both said "in force"](revoke-erases-anothers-line.md)
@@ -296,7 +296,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A spare admitted a site whose revocation was confirmed](spare-admits-revoked.md)
 - [A spare that couldn't recover erased the workers' stamps](spare-erases-vouching.md)
 - [A spare from before `format --again` fenced the new run's head](spare-of-an-earlier-start.md)
-- [After a spare takes a replica's stripe 0 on a thin link, the region's work doesn't count for minutes (open)](spare-on-a-thin-link.md)
+- [After a spare takes a replica's stripe 0 on a thin link, the region's work didn't count for minutes](spare-on-a-thin-link.md)
 - [Two heads kept swapping, and a slow disk was never replaced](spares-swap-and-wait.md)
 - [A sparse momentum stayed NaN after a refusal](sparse-momentum-stays-nan.md)
 - [An outage ended in a loss spike](spike-after-outage.md)

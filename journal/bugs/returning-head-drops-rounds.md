@@ -1,4 +1,4 @@
-# A head that wins stripe 0 back drops the rounds that its spare has made (open)
+# Partly open: a head that wins stripe 0 back drops the rounds that its spare has made
 
 **Found by** the fix of [the same for a worker](returning-worker-drops-rounds.md).
 
@@ -8,12 +8,13 @@
 
 **What failed.** To let the spare keep the stripe, as a new worker does. Both then ran as heads, and the rounds still ended `refused_closed`, with all replicas back and in a bare majority (one run each).
 
-**Why it stays.** Three more fixes were thought through, and none was built.
+**Fix.** A head that starts waits for a spare that is at work, while the other regions have the votes for that spare's recovery. With cold spares, that would have turned a late restart into a long fetch.
+A [warm one](../warm-spares.md) has its grant about two seconds later. The tests are those of `ReturningHead`, and `spec/handover.pml`.
 
-- The old head also waits for its spare. But it may be the vote that a bare majority needs at once (P7), and its disk
-  has promises that can't be lent. A spare that holds on only while it reaches enough replicas turns a late restart into a whole takeover, with [that one's risk](returning-head-cannot-vote.md),
-  and doesn't help a region that is cut off.
+**What is left.** In a bare majority the run needs the old head's vote (P7). In a region that is cut off, only the old head has a grant, and so can admit a new site (P6).
+In both cases the old head still wins, and so does a head that was only paused. Two more fixes were thought through, and neither was built.
+
 - The spare hands its open delta to the head. Every stripe would have to keep its part through a change of head, and the tally would need a new owner.
 - The head takes the work from a site's model. That is a prediction, which also holds the old head's unjudged deltas, and the two can't be told apart.
 
-**Test.** `test_a_head_that_returns_to_its_spare_keeps_the_work_of_the_spares_rounds` is expected to fail.
+**Test.** `test_a_head_that_returns_to_its_spare_keeps_the_work_of_the_spares_rounds` cuts the region off, and is expected to fail.

@@ -1,4 +1,4 @@
-# After a spare takes a replica's stripe 0 on a thin link, the region's work doesn't count for minutes (open)
+# After a spare takes a replica's stripe 0 on a thin link, the region's work didn't count for minutes
 
 **Found by** a check of what [another fix](head-serves-older-than-its-rival.md) cost.
 
@@ -8,4 +8,6 @@
 
 **What failed.** A trial asked for the grant 30 s after the fetch, without the vote. Work counted after about 250 s, and the old head could no longer return in a bare majority.
 
-**Test.** `Pace.KnownBugASpareThatTakesOverAReplicaOnHalfALinkSoonHasWorkApplied` is expected to fail. The test before it is its control.
+**Fix.** A spare starts from [a copy](../warm-spares.md), so it has no checkpoint to fetch. A region that loses its head and the copy at once is as slow as before.
+
+**Test.** `Pace.ASpareThatTakesOverAReplicaOnHalfALinkSoonHasWorkApplied`.

@@ -179,7 +179,13 @@ class Machine final : public Hub {
   std::optional<Ending> Watch(StripeHost& host) {
     const MeshReport mesh = host.mesh().report();
     peers_->OnWan(mesh.isolated);
-    peers_->OnOtherVoters(options_.CouldRecoverWith(mesh.voters));
+    std::vector<RegionId> in_reach = options_.config.replicas();
+    std::erase_if(in_reach, [&](RegionId id) {
+      return id == options_.self ||
+             std::ranges::count(mesh.unreachable, id) > std::ranges::count(mesh.relayed, id);
+    });
+    peers_->OnOtherReplicas(
+        {options_.CouldRecoverWith(in_reach), options_.CouldRecoverWith(mesh.voters)});
     const std::optional<Ending> ending = host.Poll();
     return !ending && mesh.twin ? Ending{kTwin, Ending::Next::kExit} : ending;
   }
@@ -282,6 +288,10 @@ class Machine final : public Hub {
     Status marked = MakeFolders(memory, options_.runtime_dir);
     if (marked.ok()) marked = ReplaceFile(memory, options_.runtime_dir / kGaveUpFile, {});
     if (!marked.ok()) spdlog::warn("{}", marked.error().message);
+  }
+
+  void Do(LifeCycle::Vacate vacate) {
+    Handle(&LifeCycle::OnVacated, peers_->Vacate(vacate.stint), Clock::now());
   }
 
   void Do(LifeCycle::StopListening /*stop*/) { spare_port_.reset(); }

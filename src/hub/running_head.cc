@@ -138,14 +138,11 @@ class RunningHead final : private HubView, public StripeHost {
 
   HeadLife::Facts Facts() {
     const MeshReport wan = mesh().report();
-    const auto is_replica = [&](RegionId id) { return std::ranges::count(replicas_, id) > 0; };
-    const auto voters = std::ranges::count_if(wan.voters, is_replica);
     const Stint stint = assignment().peers.stint().value_or(Stint());
     const std::scoped_lock lock(mutex_);
     return {.stalled = Stall().has_value(),
             .has_crew = links_->crew().whole(),
-            .could_vote = !is_replica(assignment().options.self) ||
-                          std::cmp_greater(voters, replicas_.size() / 2),
+            .could_vote = assignment().options.CouldRecoverWith(wan.voters),
             .isolated = wan.isolated,
             .has_sites = region_ && region_->view().has_sites,
             .claimed = stint.claim.value_or(Claim()).incarnation,
@@ -488,7 +485,6 @@ class RunningHead final : private HubView, public StripeHost {
                   .takeover = assignment().options.config.takeover,
                   .disk = assignment().options.data_dir.string()},
                  Clock::now()};
-  const std::vector<RegionId> replicas_ = assignment().options.config.replicas();
   std::optional<std::pair<Shown, bool>> told_shown_;
   std::optional<VersionNumber> timed_version_;
   std::uint64_t version_time_s_ = 0;

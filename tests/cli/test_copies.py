@@ -4,7 +4,7 @@ import shutil
 import signal
 
 import pytest
-from command import eventually, objects, output
+from command import eventually, objects, output, preloading
 from hubs import SufferingHub
 
 
@@ -80,4 +80,41 @@ def test_a_new_head_has_the_ledger_and_the_model_with_no_other_region_but_no_vot
     assert str(version) in found["digests"]
     cluster.serve("north", 1)
     cluster.serve_all("east", "west")
+    cluster.advances()
+
+
+def test_machines_that_are_stopped_in_turn_hand_their_stripes_on_with_no_refused_work(make):
+    cluster = make(2, 1)
+    cluster.edit("takeover_s = 2", "takeover_s = 600")
+    cluster.train()
+    for stopped, heir, stripe in (1, 2, 1), (0, 1, 0), (2, 0, 1):
+        cluster.stop(cluster.machine("north", stopped))
+        cluster.logs(heir, f"holding stripe {stripe}")
+        cluster.serve("north", stopped)
+        cluster.logs(stopped, "it is a spare")
+        cluster.advances()
+    assert {fate["verdict"] for fate in cluster.events("oslo", "fate")} == {"applied"}
+
+
+SLOW_FSYNC = """
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int file) {
+  if (access("%s", F_OK) == 0) sleep(1);
+  return syscall(SYS_fsync, file);
+}
+"""
+
+
+def test_a_spare_replaces_a_head_whose_fsync_takes_longer_than_a_period(make, tmp_path):
+    cluster = make(1, 1)
+    cluster.serve("north", under=preloading(SLOW_FSYNC % (tmp_path / "slow"), tmp_path))
+    cluster.serve_all("east", "west")
+    cluster.site("oslo", "north")
+    cluster.site("riga", "west")
+    cluster.advances()
+    cluster.serve("north", 1)
+    cluster.logs(1, "is warm")
+    (tmp_path / "slow").touch()
+    cluster.logs(1, "holding stripe 0")
     cluster.advances()

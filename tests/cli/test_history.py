@@ -56,7 +56,8 @@ def test_a_pin_that_only_a_replaced_machine_has_comes_back_to_every_hub(tmp_path
         hubs.advance("west", 30)
         last = stripes - 1
         hubs.kill(hubs.machine("north", last), *hubs.machines("east"), *hubs.machines("west"))
-        for file in old & payloads():
+        copies = hubs.home("north").glob(f"data/*/copy-{last}/payloads/*.sealed")
+        for file in [*old & payloads(), *copies]:
             file.unlink()
 
         hubs.serve_all("east", "west")

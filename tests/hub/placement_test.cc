@@ -446,6 +446,71 @@ TEST_F(NewWorker, GivesWayIfItsDiskFails) {
   EXPECT_FALSE(KeepsItsStripe());
 }
 
+// Machine 0 comes back while machine 1 has been at work in its place.
+class ReturningHead : public testing::Test {
+ protected:
+  ReturningHead() {
+    spare_.OnLost(0);
+    while (!spare_.stance().claim) spare_.Advance(now_ += kStep);
+    spare_.OnWork(true);
+    spare_.OnOtherReplicas({true, true});
+    head_ = Placement({0, 2, 1, 2s}, Claim{0, 7}, now_);
+    Run(5s);
+  }
+
+  void Run(Duration time) {
+    for (const Instant end = now_ + time; now_ < end; now_ += kStep) {
+      spare_.OnHeard(0, head_.stance());
+      head_.OnHeard(1, spare_.stance());
+      head_.Advance(now_);
+      spare_.Advance(now_);
+    }
+  }
+
+  Instant now_;
+  Placement spare_{{1, 2, 1, 2s}, std::nullopt, now_};
+  Placement head_{{0, 2, 1, 2s}, std::nullopt, now_};
+};
+
+TEST_F(ReturningHead, LetsItsSpareFinishAndBecomesTheNextSpare) {
+  EXPECT_FALSE(head_.settled());
+  spare_.RaiseIncarnation(8);
+  Run(1s);
+  EXPECT_EQ(spare_.HolderOf(0), 1);
+  EXPECT_TRUE(head_.stance().willing);
+}
+
+TEST_F(ReturningHead, TakesItsStripeBackOnceTheRunNeedsItsVote) {
+  spare_.OnOtherReplicas({});
+  Run(1s);
+  EXPECT_TRUE(head_.settled());
+  EXPECT_FALSE(spare_.stance().claim);
+  EXPECT_FALSE(head_.Vacate());
+}
+
+TEST_F(ReturningHead, TakesItsStripeBackFromASpareThatGetsNowhere) {
+  Run(Placement::kBackoff * 2s);
+  EXPECT_TRUE(head_.settled());
+  EXPECT_FALSE(spare_.stance().claim);
+}
+
+TEST(Placement, ASlowHeadStaysUnlessItsSpareIsWarmAndQuickerAndCouldRecover) {
+  const auto gives_up = [](bool warm, bool quicker, bool could_recover) {
+    Placement head({0, 2, 1, 2s}, Claim{0, 7}, Instant());
+    head.OnOtherReplicas({.in_reach = could_recover});
+    for (Instant now; now < Instant(1min); now += 20ms) {
+      head.OnHeard(1, {.willing = true, .copies = {1, warm ? 1U : 0U}, .slow_disk = !quicker});
+      head.OnDisk(std::chrono::floor<std::chrono::seconds>(now));
+      head.Advance(now);
+    }
+    return head.ShouldGiveUp();
+  };
+  EXPECT_TRUE(gives_up(true, true, true));
+  EXPECT_FALSE(gives_up(false, true, true));
+  EXPECT_FALSE(gives_up(true, false, true));
+  EXPECT_FALSE(gives_up(true, true, false));
+}
+
 TEST(Placement, ASpareReplacesADiskWhoseEveryCallTakesHalfAMinute) {
   Region region(2, 1);
   Placement& placement = region[1].placement.value();

@@ -65,8 +65,10 @@ void Disk::TakeCopy(StripeId stripe, const Disk& holder, std::uint64_t lag) {
       stripes.at(stripe)[name] = payload;
   }
   const std::vector<std::string>& entries = holder.journal.manifests;
-  if (stripe == 0 && entries.size() > journal.manifests.size() + lag)
-    journal.manifests.assign(entries.begin(), entries.end() - static_cast<std::ptrdiff_t>(lag));
+  // A keeper takes entries in order, so it waits at a chapter that the holder lacks.
+  const auto end = std::ranges::find(entries, "");
+  if (stripe == 0 && std::cmp_greater(end - entries.begin(), journal.manifests.size() + lag))
+    journal.manifests.assign(entries.begin(), end - static_cast<std::ptrdiff_t>(lag));
 }
 
 proto::AcceptorRecord Disk::Record() const {

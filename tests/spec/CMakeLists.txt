@@ -38,6 +38,12 @@ foreach(switch VOTE_WITH_GAP RECOVER_WITH_GAP)
   spec_test(fails_with_${switch} fails -D${switch})
 endforeach()
 
+set(model handover)
+spec_test(handover holds)
+foreach(switch ALWAYS_WAIT NEVER_WAIT DROP_CLAIM)
+  spec_test(fails_with_${switch} fails -D${switch})
+endforeach()
+
 set(model grants)
 spec_test(grants holds)
 foreach(switch NO_GRANT OWN_DISK_ONLY REACH_ONCE)

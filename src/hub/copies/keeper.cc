@@ -81,7 +81,7 @@ class Keeper::Follower {
     const Path folder = keeper_.disk_.CopyFolder(stripe_);
     const auto open = [&]() -> Status {
       auto copy = StripeCopy::Open(keeper_.files_, folder, keeper_.disk_.OwnerOf(stripe_),
-                                   std::bind_front(FreeBytes, folder));
+                                   std::bind_front(FreeBytes, folder.parent_path()));
       HW_TRY(copy);
       copy_ = *std::move(copy);
       return {};

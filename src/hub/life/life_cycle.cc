@@ -28,7 +28,7 @@ LifeCycle::Effects LifeCycle::OnTick(const Facts& facts, Instant now) {
   if (!facts.stint) return effects;
   // Only now, since a stripe that still ran would write the counter that a record removes.
   KeepDisk(facts, now, effects);
-  if (over_) return effects;
+  if (over_ || hands_over_) return effects;
   if (!assignment_) {
     if (now >= listen_at_.value_or(now)) effects.emplace_back(Listen());
     WaitFor(
@@ -130,9 +130,23 @@ LifeCycle::Effects LifeCycle::OnEnded(const Ending& ending) {
     stage_ = Stage::kGathering;
     waiting_for_ = kStarting;
     effects.emplace_back(Regather());
+  } else if (finishing_ && !over_ && rules_.has_spares) {
+    stage_ = Stage::kResting;
+    hands_over_ = true;
+    lend_until_ = Instant::max();
+    effects.insert(effects.end(), {Vacate{stint}, Close()});
   } else {
     Rest({}, effects);
   }
+  return effects;
+}
+
+// It ends once the spare's hub is whole, since that ends its stint.
+LifeCycle::Effects LifeCycle::OnVacated(bool to_a_spare, Instant now) {
+  Effects effects;
+  lend_until_ = now + kLongestHandover;
+  over_ = over_ || !to_a_spare;
+  if (to_a_spare) WaitFor("it hands its stripe to a spare", effects);
   return effects;
 }
 
@@ -163,8 +177,8 @@ LifeCycle::Effects LifeCycle::OnLeave(Lending lending, Instant now) {
     return std::exchange(finishing_, true) ? Effects() : Effects{Finish()};
   // A new worker may need this disk to hand in its hub's work.
   if (!lend_until_) lend_until_ = now + rules_.takeover;
-  const bool lends =
-      lending == Lending::kUnderWay || (lending == Lending::kPossible && now < *lend_until_);
+  const bool lends = lending == Lending::kUnderWay ||
+                     ((hands_over_ || lending == Lending::kPossible) && now < *lend_until_);
   if (!lends) over_ = true;
   return {};
 }

@@ -88,6 +88,10 @@ class LifeCycle {
   struct Supersede {
     std::uint64_t stint = 0;
   };
+  // Likewise. OnVacated.
+  struct Vacate {
+    std::uint64_t stint = 0;
+  };
   // Makes the machine's next process stand back. One that is restarted at once would otherwise keep
   // the stripe from the spare.
   struct GiveUp {};
@@ -99,10 +103,12 @@ class LifeCycle {
     std::string text;
   };
   using Effect = std::variant<Open, Start, Finish, Regather, Close, Record, ForgetDrain, Listen,
-                              StopListening, Withdraw, Supersede, GiveUp, Exit, Log>;
+                              StopListening, Withdraw, Supersede, Vacate, GiveUp, Exit, Log>;
   using Effects = std::vector<Effect>;
 
   static constexpr Duration kRetryAfter = std::chrono::seconds(1);
+  // A machine that has handed its stripe over stays this long at most, unless a loan is under way.
+  static constexpr Duration kLongestHandover = std::chrono::seconds(6);
 
   explicit LifeCycle(Rules rules);
 
@@ -113,6 +119,7 @@ class LifeCycle {
   [[nodiscard]] Effects OnFailed(const Failure& failure, Instant now);
   // While it serves.
   [[nodiscard]] Effects OnEnded(const Ending& ending);
+  [[nodiscard]] Effects OnVacated(bool to_a_spare, Instant now);
   [[nodiscard]] Effects OnNotRecorded(const Error& error, Instant now);
   [[nodiscard]] Effects OnNotListening(const Error& error, Instant now);
 
@@ -146,6 +153,7 @@ class LifeCycle {
   std::optional<Instant> listen_at_;   // Once it has failed to.
   bool finishing_ = false;             // Its stripe was asked to.
   std::optional<Instant> lend_until_;  // Unless a loan has begun.
+  bool hands_over_ = false;
   bool over_ = false;
   std::string waiting_for_;
 };

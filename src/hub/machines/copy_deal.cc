@@ -23,11 +23,13 @@ CopyOrders DealCopies(MachineId self, std::span<const Stance> stances, std::uint
     for (MachineId machine = 0; machine < stances.size(); ++machine) {
       const Stance& stance = stances[machine];
       if (stance.claim && stance.claim->stripe == stripe) continue;
+      // A spare makes room for stripe 0, since a ledger can't be borrowed.
+      const bool has_room = loads[machine] < kMostCopies || (stripe == 0 && stance.willing);
       if (stance.copies.kept[stripe]) {
         if (!keeper || rank(machine) < rank(*keeper)) keeper = machine;
         if (stance.copies.warm[stripe] && (!warm || rank(machine) < rank(*warm))) warm = machine;
         if (machine == self) orders.keep.set(stripe);
-      } else if (stance.copies.takes_more && loads[machine] < kMostCopies &&
+      } else if (stance.copies.takes_more && has_room &&
                  (!taker || fitness(machine) < fitness(*taker))) {
         taker = machine;
       }
@@ -39,6 +41,8 @@ CopyOrders DealCopies(MachineId self, std::span<const Stance> stances, std::uint
     orders.drop[stripe] = warm && (!orders.keep[stripe] || rank(*warm) < rank(self));
   }
   orders.keep &= ~orders.drop;
+  for (std::uint32_t stripe = stripes - 1; orders.keep.count() > kMostCopies; --stripe)
+    orders.keep.reset(stripe);
   return orders;
 }
 

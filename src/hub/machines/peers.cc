@@ -79,6 +79,9 @@ Frame FrameOf(const Stance& stance, std::uint64_t start, const proto::MachineFil
   }
   frame.mutable_stance()->set_takes_copies(stance.copies.takes_more);
   frame.mutable_stance()->set_slow_disk(stance.slow_disk);
+  if (stance.vacates) frame.mutable_stance()->set_vacates(*stance.vacates);
+  frame.mutable_stance()->set_listens(stance.listens);
+  frame.mutable_stance()->set_takes_over(stance.takes_over);
   if (stance.shown) {
     frame.mutable_stance()->mutable_shown()->set_entries(stance.shown->entries);
     frame.mutable_stance()->mutable_shown()->set_version(stance.shown->version);
@@ -104,7 +107,10 @@ Stance StanceIn(const Frame::Stance& told) {
       .cut_off = told.cut_off(),
       .serves = told.serves(),
       .copies = {SetOf(told.copies_kept()), SetOf(told.copies_warm()), told.takes_copies()},
-      .slow_disk = told.slow_disk()};
+      .slow_disk = told.slow_disk(),
+      .listens = told.listens(),
+      .takes_over = told.takes_over()};
+  if (told.has_vacates()) stance.vacates = told.vacates();
   if (told.has_shown()) stance.shown = Shown{told.shown().entries(), told.shown().version()};
   if (told.has_scouted()) stance.scouted = told.scouted();
   if (told.has_claim()) stance.claim = Claim{told.claim().stripe(), told.claim().incarnation()};
@@ -424,6 +430,11 @@ void Peers::Withdraw(std::uint64_t serial) {
   if (serial == placement_.stint()) placement_.Withdraw();
 }
 
+bool Peers::Vacate(std::uint64_t serial) {
+  const std::scoped_lock lock(mutex_);
+  return serial == placement_.stint() && placement_.Vacate();
+}
+
 void Peers::NoteShown(std::uint64_t serial, const Shown& shown, bool serves) {
   const std::scoped_lock lock(mutex_);
   placement_.NoteShown(shown, serves && serial == placement_.stint());
@@ -460,9 +471,9 @@ void Peers::OnWork(bool at_work) {
   placement_.OnWork(at_work);
 }
 
-void Peers::OnOtherVoters(bool enough) {
+void Peers::OnOtherReplicas(const OtherReplicas& replicas) {
   const std::scoped_lock lock(mutex_);
-  placement_.OnOtherVoters(enough);
+  placement_.OnOtherReplicas(replicas);
 }
 
 void Peers::OnCopies(const CopyReport& report) {

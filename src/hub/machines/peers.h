@@ -34,10 +34,11 @@ class Peers {
   [[nodiscard]] std::uint64_t start() const;
   // Whether this is a spare, and machine 0 is of a later start.
   [[nodiscard]] bool outlived() const;
-  // These three do nothing once that stint is over.
+  // These four do nothing once that stint is over.
   void RaiseIncarnation(std::uint64_t serial, std::uint64_t incarnation);
   void Supersede(std::uint64_t serial);
   void Withdraw(std::uint64_t serial);
+  bool Vacate(std::uint64_t serial);
   // As in Placement.
   void NoteShown(std::uint64_t serial, const Shown& shown, bool serves);
   [[nodiscard]] std::optional<Shown> ShownElsewhere() const;
@@ -48,7 +49,7 @@ class Peers {
   // As in Placement.
   void OnWan(bool isolated);
   void OnWork(bool at_work);
-  void OnOtherVoters(bool enough);
+  void OnOtherReplicas(const OtherReplicas& replicas);
   void OnCopies(const CopyReport& report);
   [[nodiscard]] CopyOrders copy_orders() const;
   [[nodiscard]] std::optional<MachineId> ToCopyFrom(StripeId stripe) const;

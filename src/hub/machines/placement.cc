@@ -23,6 +23,8 @@ Placement::Placement(const Rules& rules, std::optional<Claim> claim, Instant now
 
 void Placement::OnHeard(MachineId from, const Stance& stance) {
   others_.at(from) = {.stance = stance, .heard_at = clock_.now(), .tried = true};
+  if (stance.vacates && *stance.vacates < rules_.stripes && !HolderOf(*stance.vacates))
+    vacant_since_[*stance.vacates] = clock_.now() - rules_.takeover;
   if (!stance.claim) return;
   vacant_since_.at(stance.claim->stripe) = clock_.now();
   if (stance.claim->stripe == scouted_ && !stance.cut_off) scouted_.reset();
@@ -33,7 +35,8 @@ void Placement::OnHeard(MachineId from, const Stance& stance) {
     unwilling_until_ = {};
   }
   if (claim_ && claim_->stripe == stance.claim->stripe &&
-      Outranks(from, *stance.claim, rules_.self, *claim_) && !HoldsOn()) {
+      Outranks(from, *stance.claim, rules_.self, *claim_) && !HoldsOn() &&
+      !(stance.listens && TakesOver())) {
     Become(std::nullopt);
   }
 }
@@ -45,6 +48,21 @@ bool Placement::HoldsOn() const {
   if (!at_work_ || claim.stripe == 0 || claim.incarnation != 0) return false;
   const auto lasted = [this](Duration since) { return clock_.now() - since >= rules_.takeover; };
   return !lasted(as_linked_at_) && !(trouble_ && lasted(troubled_at_));
+}
+
+// So does a new head, whose rounds would be lost too. But the old head's disk has promises that
+// can't be lent, so it waits only while the other regions make up for its vote, and not for long.
+bool Placement::TakesOver() const {
+  return claim_ == Claim() && at_work_ && replicas_.voting &&
+         clock_.now() - claimed_at_ < kBackoff * rules_.takeover;
+}
+
+bool Placement::AwaitsNewHead() const {
+  if (settled_ || !claim_ || claim_->stripe != 0) return false;
+  for (MachineId machine = 0; machine < rules_.machines; ++machine) {
+    if (machine != rules_.self && StanceOf(machine).value_or(Stance()).takes_over) return true;
+  }
+  return false;
 }
 
 void Placement::OnLost(MachineId machine) { others_.at(machine) = {.tried = true}; }
@@ -118,8 +136,8 @@ void Placement::Advance(Instant now) {
   const bool slow = trouble_ && now - *trouble_ >= kSlowCall;
   slowness_ = std::clamp(slowness_ + (slow ? 1 : -2) * (clock_.now() - before), Duration(),
                          2 * kSlowerThanSpare);
-  settled_ =
-      settled_ || clock_.now() >= kListenFirst || std::ranges::all_of(others_, &Other::tried);
+  const bool listened = clock_.now() >= kListenFirst || std::ranges::all_of(others_, &Other::tried);
+  settled_ = settled_ || (listened && !AwaitsNewHead());
   if (superseded_at_ && HearsAll()) superseded_at_.reset();
   if (superseded_at_ && clock_.now() - *superseded_at_ >= kListenFirst) Yield();
   GiveWayIfCutOff();
@@ -165,6 +183,11 @@ void Placement::Withdraw() {
   Supersede();
 }
 
+bool Placement::Vacate() { return vacates_ = HearsWillingSpare() && MayBeSpared(); }
+
+// In a bare majority no spare could recover, and the run needs this head's own disk.
+bool Placement::MayBeSpared() const { return claim_.value().stripe != 0 || replicas_.in_reach; }
+
 // The other head is alive though unheard, so taking the stripe back soon would only swap them
 // again.
 void Placement::Yield() {
@@ -174,7 +197,8 @@ void Placement::Yield() {
 }
 
 Stance Placement::stance() const {
-  if (StandsBack()) return {};
+  if (StandsBack() || AwaitsNewHead()) return {};
+  if (vacates_) return claim_ ? Stance{.vacates = claim_->stripe} : Stance();
   const bool heads = claim_ && claim_->stripe == 0;
   return {.claim = claim_,
           .willing = !claim_ && clock_.now() >= std::max(unwilling_until_, rests_until_),
@@ -185,7 +209,9 @@ Stance Placement::stance() const {
           .copies = {.kept = copy_orders_.keep,
                      .warm = warm_ & copy_orders_.keep,
                      .takes_more = clock_.now() >= takes_copies_at_},
-          .slow_disk = slowness_ >= kSlowerThanSpare / 10};
+          .slow_disk = slowness_ >= kSlowerThanSpare / 10,
+          .listens = !settled_,
+          .takes_over = TakesOver()};
 }
 
 std::optional<StripeId> Placement::StripeToScout() const {
@@ -222,6 +248,7 @@ std::optional<Stint> Placement::SettledStint() const {
 }
 
 Lending Placement::LendingWith(bool loan_open) const {
+  if (vacates_) return loan_open ? Lending::kUnderWay : Lending::kPossible;
   const std::optional<Claim> own = stance().claim;
   if (!own || own->stripe == 0 || rules_.machines == rules_.stripes) return Lending::kNo;
   if (!settled()) return Lending::kPossible;
@@ -274,6 +301,7 @@ Claimed Placement::claimed() const {
 
 void Placement::Become(std::optional<Claim> claim) {
   claim_ = claim;
+  claimed_at_ = clock_.now();
   superseded_at_.reset();
   isolated_at_.reset();
   scouted_.reset();
@@ -310,10 +338,9 @@ bool Placement::ShouldGiveUp() const {
                             (slowness_ >= kSlowerThanSpare && HearsQuickerSpare()));
 }
 
-// A slow head still votes, which its spare couldn't in a bare majority.
 bool Placement::HearsQuickerSpare() const {
   const StripeId stripe = claim_.value().stripe;
-  if (stripe == 0 && !others_suffice_) return false;
+  if (!MayBeSpared()) return false;
   for (MachineId machine = 0; machine < rules_.machines; ++machine) {
     const Stance other = StanceOf(machine).value_or(Stance());
     if (WouldTake(machine, stripe) && other.copies.warm[stripe] && !other.slow_disk) return true;

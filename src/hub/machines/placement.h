@@ -25,6 +25,13 @@ struct Stint {
 // Whether a new worker that keeps this machine's stripe copies it from this machine's disk.
 enum class Lending : std::uint8_t { kNo, kPossible, kUnderWay };
 
+// Whether the other regions have as many replicas as a new head needs to recover.
+struct OtherReplicas {
+  bool in_reach = false;
+  // Each says whether it votes only when it is dialled, so only a new head can go by this.
+  bool voting = false;
+};
+
 // A deterministic state machine. It keeps a region working, and never decides what is safe: two
 // machines that can't hear each other may hold one stripe, and agreement then fences one head.
 class Placement {
@@ -71,8 +78,7 @@ class Placement {
   void OnDisk(std::optional<Instant> trouble_since);
   // Whether its stripe is at work, and has no link to any other region.
   void OnWan(bool isolated);
-  // Whether the other regions have the votes that a new head would need to recover.
-  void OnOtherVoters(bool enough) { others_suffice_ = enough; }
+  void OnOtherReplicas(const OtherReplicas& replicas) { replicas_ = replicas; }
   void OnCopies(const CopyReport& report);
   // Whether its stripe runs, as part of a hub.
   void OnWork(bool at_work) { at_work_ = at_work; }
@@ -91,6 +97,9 @@ class Placement {
   void Supersede();
   // Likewise, for a head that only stood aside. That cost nothing, so its next wait is no longer.
   void Withdraw();
+  // Its hub has finished its work, and this process will end. Returns whether a spare takes the
+  // stripe now. The claim stays on the disk, in case that spare never becomes whole.
+  bool Vacate();
 
   [[nodiscard]] Stance stance() const;
   [[nodiscard]] const CopyOrders& copy_orders() const { return copy_orders_; }
@@ -138,6 +147,9 @@ class Placement {
   void GiveWayIfCutOff();
   void Become(std::optional<Claim> claim);
   [[nodiscard]] bool HoldsOn() const;
+  [[nodiscard]] bool TakesOver() const;
+  [[nodiscard]] bool AwaitsNewHead() const;
+  [[nodiscard]] bool MayBeSpared() const;
   [[nodiscard]] bool HearsAll() const;
   [[nodiscard]] bool HearsEnoughStripes() const;
   [[nodiscard]] bool StandsBack() const;
@@ -149,6 +161,8 @@ class Placement {
   std::uint64_t stint_ = 0;
   bool settled_ = false;
   bool at_work_ = false;
+  bool vacates_ = false;
+  Duration claimed_at_{};
   std::optional<Duration> superseded_at_;  // While it listens.
 
   AwakeClock clock_;  // Of all times below.
@@ -160,7 +174,7 @@ class Placement {
   Duration troubled_at_{};
   Duration overdue_{};   // The time in troubles past their first `takeover`, less all other time.
   Duration slowness_{};  // The time in slow calls, less twice all other time.
-  bool others_suffice_ = false;
+  OtherReplicas replicas_;
   CopyOrders copy_orders_;
   StripeSet warm_;
   Duration takes_copies_at_{};

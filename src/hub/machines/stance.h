@@ -31,7 +31,10 @@ struct Stance {
   // the head, and while an earlier process of this machine may have shown more.
   std::optional<Shown> shown;
   Copies copies;
-  bool slow_disk = false;  // It has lately spent most of its time in slow calls.
+  bool slow_disk = false;           // It has lately spent most of its time in slow calls.
+  std::optional<StripeId> vacates;  // It is stopping, and a spare may take this stripe at once.
+  bool listens = false;             // It has just started, and doesn't act on its claim yet.
+  bool takes_over = false;          // A new head that can recover without the one it replaces.
 
   friend bool operator==(const Stance&, const Stance&) = default;
 };

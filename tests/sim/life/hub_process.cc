@@ -45,8 +45,8 @@ void HubProcess::Tick() {
   TickLinks();
   if (head_) TickControl(*head_);
   if (region_.has_spares() && !life_.over()) {
-    placement_.OnDisk(region_.DiskWorks(self_) ? std::nullopt
-                                               : std::optional(host_.disk_bad_since));
+    TickKeeper();
+    placement_.OnDisk(TroubleSince());
     if (placement_.ShouldGiveUp()) DoAtOnce(life_.OnDiskLost());
   }
   if (asked_to_stop_) DoAtOnce(life_.OnLeave(placement_.LendingWith(false), world_.now()));
@@ -55,6 +55,25 @@ void HubProcess::Tick() {
   World::Require(asked_to_stop_ || !effects_.empty(), "a process ended, and gave no cause");
   if (!over_at_) over_at_ = world_.now();
   exited_ = effects_.empty() || world_.now() >= *over_at_ + kAlarm;
+}
+
+std::optional<Instant> HubProcess::TroubleSince() const {
+  if (!region_.DiskWorks(self_)) return host_.disk_bad_since;
+  if (host_.disk_slow) return std::chrono::floor<std::chrono::seconds>(world_.now());
+  return std::nullopt;
+}
+
+void HubProcess::TickKeeper() {
+  const CopyOrders orders = placement_.copy_orders();
+  const StripeSet failed = region_.DiskWorks(self_) || host_.disk_hangs ? StripeSet() : orders.keep;
+  for (StripeId stripe = 0; stripe < region_.stripes; ++stripe) {
+    if (!orders.keep[stripe] || warm_[stripe]) continue;
+    const std::optional<MachineId> holder = placement_.ToCopyFrom(stripe);
+    warm_[stripe] = holder && region_.Runs(*holder) && region_.hosts[*holder].process->serves();
+  }
+  warm_ &= ~(orders.drop | failed);
+  World::Require(orders.keep.count() <= kMostCopies, "a machine took too many copies");
+  placement_.OnCopies({warm_, failed});
 }
 
 void HubProcess::TickPeers() {
@@ -156,6 +175,7 @@ void HubProcess::TickLife() {
                  "a machine went on with a stripe that it had lost");
   if (serves()) {
     placement_.OnWan(!region_.Online(self_));
+    placement_.OnOtherReplicas({region_.Online(self_), region_.Online(self_)});
     if (const std::optional<Ending> ending =
             head_ ? WatchHead(*head_) : WatchWorker(worker_.value())) {
       Queue(life_.OnEnded(*ending));
@@ -414,6 +434,11 @@ void HubProcess::Do(LifeCycle::Withdraw withdraw) {
 
 void HubProcess::Do(LifeCycle::Supersede supersede) {
   if (supersede.stint == placement_.stint()) placement_.Supersede();
+}
+
+void HubProcess::Do(LifeCycle::Vacate vacate) {
+  World::Require(asked_to_stop_, "a machine handed its stripe over unasked");
+  Queue(life_.OnVacated(vacate.stint == placement_.stint() && placement_.Vacate(), world_.now()));
 }
 
 void HubProcess::Do(LifeCycle::GiveUp /*give_up*/) { host_.gave_up = true; }

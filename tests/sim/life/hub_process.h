@@ -52,8 +52,10 @@ class HubProcess {
   void TickLinks();
   void TickControl(Head& head);
   void TickLife();
+  void TickKeeper();
 
   void Hear(MachineId from);
+  [[nodiscard]] std::optional<Instant> TroubleSince() const;
   void OnFrame(StripeId from, const Frame& frame);
   void Take(const Crew::Turn& turn, Head& head);
   void Renew();
@@ -88,6 +90,7 @@ class HubProcess {
   void Do(LifeCycle::StopListening stop);
   void Do(LifeCycle::Withdraw withdraw);
   void Do(LifeCycle::Supersede supersede);
+  void Do(LifeCycle::Vacate vacate);
   void Do(LifeCycle::GiveUp give_up);
   void Do(const LifeCycle::Exit& exit);
   void Do(const LifeCycle::Log& log);
@@ -112,6 +115,7 @@ class HubProcess {
   std::optional<Worker> worker_;
   std::optional<Instant> renewed_at_;  // While it renews its stripe.
   bool listens_ = false;
+  StripeSet warm_;
 
   bool asked_to_stop_ = false;
   std::optional<Instant> over_at_;

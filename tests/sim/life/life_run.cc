@@ -41,7 +41,9 @@ class Run {
     Relent();
     RequireOneHub(kTakeoversToHeal * region_.takeover, "no hub worked after the faults ended");
     StopOne();
-    if (region_.has_spares()) LoseOne();
+    if (!region_.has_spares()) return;
+    SlowOne();
+    LoseOne();
   }
 
  private:
@@ -139,19 +141,58 @@ class Run {
     const MachineId id = AnyOfHub();
     const std::size_t grant = region_.grants.size() - 1;
     const std::weak_ptr<HubProcess> process = region_.hosts[id].process;
+    const bool has_heir = HasWillingSpare();
     Strike(Fault::kStop, id, {});
     World::Require(world_.RunUntil(kTimeToStart, [&] { return process.expired(); }),
                    "a process that was asked to stop ran on");
+    const auto claims = [](const Host& host) {
+      return host.process && host.process->stance().claim;
+    };
+    World::Require(
+        !has_heir || std::cmp_equal(std::ranges::count_if(region_.hosts, claims), region_.stripes),
+        "a machine stopped before a spare had its stripe");
     World::Require(region_.grants[grant].handed_in, "a stop with no fault lost the hub's work");
     RequireOneHub(region_.takeover + kTimeToStart, "no hub worked soon after a stop");
   }
 
+  bool HasWillingSpare() {
+    return std::ranges::any_of(region_.hosts,
+                               [](const Host& host) { return host.process->stance().willing; });
+  }
+
+  // Whether each stripe has one copy, which is warm, and a spare has the head's.
+  bool CopiesAreDealt() {
+    StripeSet kept;
+    for (const Host& host : region_.hosts) {
+      const Stance& stance = host.process->stance();
+      const Copies& copies = stance.copies;
+      if ((kept & copies.kept).any() || copies.warm != copies.kept ||
+          (copies.kept[0] && !stance.willing))
+        return false;
+      kept |= copies.kept;
+    }
+    return kept.count() == region_.stripes;
+  }
+
+  void SlowOne() {
+    World::Require(world_.RunUntil(kTakeoversToHeal * region_.takeover + Placement::kRestFromCopies,
+                                   [this] { return CopiesAreDealt(); }),
+                   "the copies didn't settle on one for each stripe");
+    const MachineId head = region_.grants.back().hub.front();
+    world_.Trace(head, "== has a slow disk");
+    region_.hosts[head].disk_slow = true;
+    World::Require(world_.RunUntil(2min, [&] { return region_.grants.back().hub.front() != head; }),
+                   "a head with a slow disk kept its stripe");
+    region_.hosts[head].disk_slow = false;
+    RequireOneHub((Placement::kDiskPatience + 2) * region_.takeover + kTimeToStart,
+                  "no hub worked after a slow disk");
+  }
+
   // A spare takes nothing unless it hears half of the stripes, which one loss always leaves.
   void LoseOne() {
-    const auto willing = [](const Host& host) { return host.process->stance().willing; };
-    World::Require(world_.RunUntil(kTakeoversToHeal * region_.takeover,
-                                   [&] { return std::ranges::any_of(region_.hosts, willing); }),
-                   "no spare would take a stripe");
+    World::Require(
+        world_.RunUntil(kTakeoversToHeal * region_.takeover, [this] { return HasWillingSpare(); }),
+        "no spare would take a stripe");
     const MachineId id = AnyOfHub();
     const Fault fault =
         random_.OneOf({Fault::kKill, Fault::kReboot, Fault::kPause, Fault::kOffline, Fault::kDisk});

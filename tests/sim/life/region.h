@@ -28,6 +28,7 @@ struct Host {
   Instant offline_until;  // It has no WAN.
   Instant disk_bad_since;
   Instant disk_bad_until;
+  bool disk_slow = false;   // It is always in a call of a second.
   bool disk_hangs = false;  // Otherwise a bad disk fails at once.
 };
 
