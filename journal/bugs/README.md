@@ -371,6 +371,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`verify` passed a damaged claim, and exported an old version](verify-passes-damaged-claim.md)
 - [`verify` passed a disk from which a whole file was deleted](verify-passes-deleted-file.md)
 - [`verify` passed a disk that lacked a pinned version](verify-passes-missing-pin.md)
+- [`verify --export` gave an old version if the disk lacked a chapter](verify-stops-at-a-missing-chapter.md)
 - [`vouch` called a sound disk "empty, damaged or replaced"](vouch-calls-a-sound-disk-empty.md)
 - [`status` offered `vouch` for a disk that a spare had replaced](vouch-for-a-replaced-head.md)
 - [`vouch` took a copy that the hub's own machines knew to be old](vouch-takes-a-known-old-copy.md)

@@ -45,6 +45,20 @@ Result<ClaimedFolder> ClaimFolder(FileSystem& files, const Path& folder, const D
   return ClaimedFolder{*std::move(lock), *std::move(scan), *std::move(recorded)};
 }
 
+// A hub runs from its snapshot though it lacks older entries, so its disk still has that version.
+// The older entries that it does have count as salvaged.
+Status GoPastGaps(FileSystem& files, const Path& folder, JournalScan& scan) {
+  if (scan.damage.empty()) return {};
+  auto later = ScanLedger(files, folder, ScanFrom::kSnapshot, scan.head.entries);
+  HW_TRY(later);
+  if (later->size() <= scan.ledger.size()) return {};
+  later->salvaged.merge(scan.ledger.salvaged);
+  for (std::uint64_t index = 0; std::string & entry : scan.ledger.manifests)
+    later->salvaged[++index] = std::move(entry);
+  scan.ledger = *std::move(later);
+  return {};
+}
+
 }  // namespace
 
 Store::Store(FileSystem& files, std::unique_ptr<File> lock, const Path& data_dir,
@@ -115,6 +129,7 @@ Result<StoppedDisk> Store::Inspect(const Path& data_dir, FileSystem& files) {
   StoppedDisk disk{.lock = *std::move(lock), .owner = *scan.owner, .damage = scan.damage};
   disk.damage.insert(disk.damage.end(), payloads->damage().begin(), payloads->damage().end());
   disk.payloads = std::move(payloads);
+  HW_TRY(GoPastGaps(files, data_dir, scan));
   const DiskTrust trust = TrustOf(scan.head, std::nullopt);
   disk.contents = ContentsOf(std::move(scan), trust);
   return disk;

@@ -96,6 +96,18 @@ TEST_F(RebuildTest, AMissingStepEndsTheRebuildUnlessACheckpointIsPastIt) {
   EXPECT_THAT(rebuilt_.problems, testing::IsEmpty());
 }
 
+// A head with a new disk serves before it has fetched its chapters, and may be stopped meanwhile.
+TEST_F(RebuildTest, ADiskThatLacksAChapterStillGivesItsNewestVersion) {
+  constexpr std::uint64_t kNewest = kChapterEntries + 2;
+  ChooseUpTo(kNewest);
+  ASSERT_TRUE(ledger_.File(store_->journal()).ok());
+  SaveCheckpoint(kNewest - 1, kNewest - 1);
+  ASSERT_TRUE(disk_.Remove(Path(kData) / kChapterFolder / "000000.hw").ok());
+  ASSERT_THAT(Versions(), ElementsAre(kNewest - 1, kNewest));
+  EXPECT_THAT(Weights(), Each(kNewest));
+  EXPECT_THAT(rebuilt_.problems, ElementsAre(HasSubstr("has lost 1024 of its 1027 entries")));
+}
+
 TEST_F(RebuildTest, AWrongCheckpointIsFoundThoughItsChecksumsHold) {
   ChooseUpTo(3);
   SaveCheckpoint(2, 7);

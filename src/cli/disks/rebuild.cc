@@ -16,6 +16,18 @@ namespace {
 
 constexpr std::uint64_t kRecentVersions = 1024;
 
+std::uint64_t LedgerSize(const JournalContents& journal) {
+  return journal.snapshot.index + journal.manifests.size();
+}
+
+// Empty if the disk lacks it.
+std::string_view EntryOf(const JournalContents& journal, std::uint64_t index) {
+  if (index > journal.snapshot.index)
+    return journal.manifests.at(index - journal.snapshot.index - 1);
+  const auto older = journal.salvaged.find(index);
+  return older == journal.salvaged.end() ? std::string_view() : older->second;
+}
+
 class Rebuilder {
  public:
   explicit Rebuilder(const std::vector<const StoppedDisk*>& disks)
@@ -24,12 +36,12 @@ class Rebuilder {
     for (const StoppedDisk* disk : disks) {
       for (const std::string& damage : disk->damage) Note(disk->owner.stripe, damage);
       if (disk->owner.stripe == 0 &&
-          (head == nullptr || disk->contents.manifests.size() > head->contents.manifests.size())) {
+          (head == nullptr || LedgerSize(disk->contents) > LedgerSize(head->contents))) {
         head = disk;
       }
     }
     if (head != nullptr) {
-      ReadLedger(head->contents.manifests);
+      ReadLedger(head->contents);
       ReadVote(head->contents.acceptor);
       ListParts();
     }
@@ -91,12 +103,15 @@ class Rebuilder {
                                              : fmt::format("stripe {}: {}", stripe, problem));
   }
 
-  void ReadLedger(const std::vector<std::string>& manifests) {
-    const auto read_back = [&manifests](std::uint64_t first_index, std::uint64_t count) {
-      const auto wanted = std::span(manifests).subspan(first_index - 1, count);
-      return std::vector(wanted.begin(), wanted.end());
+  void ReadLedger(const JournalContents& journal) {
+    const auto read_back = [&journal](std::uint64_t first_index, std::uint64_t count) {
+      std::vector<std::string> entries(count);
+      for (std::string& entry : entries) entry = EntryOf(journal, first_index++);
+      return entries;
     };
-    if (const Status loaded = ledger_.Load(manifests, read_back); !loaded.ok()) {
+    Status loaded = ledger_.Resume({.snapshot = journal.snapshot});
+    if (loaded.ok()) loaded = ledger_.Load(journal.manifests, read_back);
+    if (!loaded.ok()) {
       result_.problems.push_back(fmt::format("the ledger's chain breaks at entry {}: {}",
                                              ledger_.size() + 1, loaded.error().message));
     }
@@ -118,7 +133,9 @@ class Rebuilder {
   void ListParts() {
     const std::uint64_t end = ledger_.tip().versions;
     for (std::uint64_t version = end - std::min(end, kRecentVersions); version < end; ++version) {
-      const proto::PayloadRef payload = ledger_.at(ledger_.IndexOf(version)).payload();
+      const Result<proto::Manifest> manifest = ledger_.Read(ledger_.IndexOf(version));
+      if (!manifest.ok()) continue;
+      const proto::PayloadRef& payload = manifest->payload();
       for (StripeId stripe = 0; stripe < stripes_; ++stripe) {
         result_.parts[version].push_back(FromProto(PartOf(payload, stripe).digest()));
       }
@@ -169,9 +186,13 @@ bool AreOfOneRun(const StoppedDisk& left, const StoppedDisk& right) {
   const Digest& ours = left.owner.origin.authority;
   const Digest& theirs = right.owner.origin.authority;
   if (ours != theirs && ours != Digest() && theirs != Digest()) return false;
-  const auto differ = std::ranges::mismatch(left.contents.manifests, right.contents.manifests);
-  return differ.in1 == left.contents.manifests.end() ||
-         differ.in2 == right.contents.manifests.end();
+  for (std::uint64_t index = std::min(LedgerSize(left.contents), LedgerSize(right.contents));
+       index > 0; --index) {
+    const std::string_view one = EntryOf(left.contents, index);
+    const std::string_view other = EntryOf(right.contents, index);
+    if (!one.empty() && !other.empty() && one != other) return false;
+  }
+  return true;
 }
 
 }  // namespace

@@ -45,7 +45,7 @@ StripeReplay StripeReplay::Until(std::uint64_t version) const {
   return older;
 }
 
-// Skips the steps of abandoned cuts, and whatever lies beyond the ledger.
+// Skips the steps of abandoned cuts, and those whose entry the ledger lacks.
 void StripeReplay::Index(const PayloadId& id, const SealedPayload& sealed) {
   if (ledger_->version() < id.version) return;
   if (id.kind == PayloadKind::kCheckpoint) {
@@ -56,13 +56,14 @@ void StripeReplay::Index(const PayloadId& id, const SealedPayload& sealed) {
     }
     bases_.emplace(id.version, id);
     // Each restore since has it as its checkpoint too.
-    for (Restore restore = ledger_->progress().restore; restore.version != 0;
-         restore = ledger_->ProgressAt(restore.version - 1)->restore) {
-      if (restore.from == id.version) bases_.emplace(restore.version, id);
+    for (const std::uint64_t restore : ledger_->restores()) {
+      if (ledger_->ProgressAt(restore)->restore.from == id.version) bases_.emplace(restore, id);
     }
     return;
   }
-  const proto::PayloadRef named = PartOf(MakerOf(id.version).payload(), disk_->owner.stripe);
+  const Result<proto::Manifest> maker = ledger_->Read(ledger_->IndexOf(id.version));
+  if (!maker.ok()) return;
+  const proto::PayloadRef named = PartOf(maker->payload(), disk_->owner.stripe);
   if (FromProto(named.name()) != id.name) return;
   if (FromProto(named.digest()) != sealed.digest) {
     problems_.push_back(
