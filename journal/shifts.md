@@ -98,5 +98,7 @@ and three by scripted tests. One older mutant, of a stripe that starts again aft
 - The head dismissed a new worker as soon as the machine with the better claim returned, which dropped that worker's rounds. Four tests of real processes found it.
 - The old regional tier could send an order after the recall, and the worker then ended its link. Only a benchmark's log showed it. The simulator changes shifts in one step, so it can't.
 - A vote's write could wait for a lost worker, and be cast after one with an empty disk had come. We found it by reading. The vote is now checked again after its write.
+- While such a write waited, `status` got no answer, and the log blamed the disk. Two tests of real processes failed on that.
 
-A head that must promise a new ballot while it lacks a worker waits for that worker, and is silent meanwhile.
+**What is left.** A head that loses a worker in the middle of a vote, or must promise a new ballot without one, waits for the next worker. It is silent meanwhile, so it loses the lead, as it always used to.
+A vote could stop waiting, since it is checked again anyway, but the journal can't yet tell a vote from a promise.

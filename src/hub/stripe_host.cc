@@ -6,6 +6,7 @@
 #include "global/head/bulk_message.h"
 #include "hub/copies/borrower.h"
 #include "hub/copies/loan.h"
+#include "hub/life/crew.h"
 
 namespace headwater {
 namespace {
@@ -65,20 +66,30 @@ void StripeHost::Renew() {
   renewal_ = std::async(std::launch::async, [this] { return DoRenew(); });
 }
 
-Status StripeHost::DoRenew() {
-  StopAskers();
-  const auto retired = std::make_shared<std::promise<void>>();
-  const std::future<void> done = retired->get_future();
-  Control([this, retired] {
-    OnShiftEnds();
-    stripe_->Retire();
-    retired_ = std::move(stripe_);
-    ++shift_;
-    retired->set_value();
+Status StripeHost::RunOnControl(std::function<void()> event) {
+  const auto ran = std::make_shared<std::promise<void>>();
+  const std::future<void> done = ran->get_future();
+  Control([ran, event = std::move(event)] {
+    event();
+    ran->set_value();
   });
   while (done.wait_for(kTick) != std::future_status::ready) {
     if (control_.stopped()) return Error{ErrorCode::kCancelled, "the hub is stopping"};
   }
+  return {};
+}
+
+Status StripeHost::DoRenew() {
+  // A head's write may wait for the next worker, and `status` must be answered meanwhile.
+  HW_TRY(RunOnControl([] {}));
+  StopAskers();
+  const Status retired = RunOnControl([this] {
+    OnShiftEnds();
+    stripe_->Retire();
+    retired_ = std::move(stripe_);
+    ++shift_;
+  });
+  HW_TRY(retired);
   StopJobs();
   OnSitesStopped();
   queues_.clear();
@@ -324,6 +335,8 @@ std::optional<Error> StripeHost::Stall() const {
   }
   if (control_.stopped()) return Error{ErrorCode::kUnavailable, "the hub is stopping"};
   if (!stalled()) return std::nullopt;
+  const std::string missing = MissingStripes(assignment_.peers.holders(), "");
+  if (head_view_ != nullptr && !missing.empty()) return Error{ErrorCode::kUnavailable, missing};
   return Error{ErrorCode::kUnavailable, "the hub's disk hangs, or its machine is overloaded"};
 }
 

@@ -128,6 +128,8 @@ class StripeHost : private Jobs, private StripeView {
   void StartBorrowing();
   void StopAskers();
   void StopJobs();
+  // Waits for it, unless the hub stops first.
+  Status RunOnControl(std::function<void()> event);
   Status DoRenew();
   [[nodiscard]] Result<GivenStart> ReadFirstWeights() const;
   void TickAll();

@@ -64,6 +64,23 @@ def test_a_hub_comes_back_from_a_killed_a_paused_and_a_wiped_stripe(make, stripe
     cluster.check_disks()
 
 
+def test_a_head_whose_promise_waits_for_a_lost_worker_says_so(make):
+    cluster = make(2, 0)
+    cluster.train()
+    cluster.kill("east", "west")
+    eventually(lambda: cluster.status().get("leader") is None)
+    cluster.signal(1, signal.SIGSTOP)
+    cluster.serve("east", 0)
+    cluster.serve("west", 0)
+    eventually(lambda: cluster.status("west").get("leader"))
+    cluster.signal(1, signal.SIGKILL)
+    cluster.logs(0, "held up: stripe 1 is missing")
+    cluster.logs(0, "has lost a stripe")
+    cluster.waits_for("stripe 1 is missing")
+    cluster.serve("north", 1)
+    cluster.advances()
+
+
 def test_the_other_machines_keep_their_models_when_one_restarts(make):
     cluster = make(3, 0)
     cluster.train()

@@ -240,6 +240,8 @@ void Head::SendBulk(RegionId to, const proto::AgreementMessage& message) {
 
 bool Head::Holds(const proto::Manifest* next) {
   if (!reports_.complete() || !shift_lasts_()) return false;
+  // A vote would make this thread wait for that worker.
+  if (attendance_.worker_is_silent() && agreement_.voting()) return false;
   if (next != nullptr && next->has_payload() && !needed_.Hold(*next)) return false;
   const std::optional<VersionNumber> newest = context_.ledger.version();
   return !newest || reports_.Rebuild(*newest);
