@@ -4,7 +4,8 @@ Links are scaled from 13B values to the model's, so a second here is a second of
 transfers. The figures of one fault are:
 
     led               Whether the struck region led the run
-    noticed, serves   Seconds until a site lost the hub, and until the hub answered readers again
+    noticed, serves   Seconds until a site lost the hub, and until the hub answered readers again.
+                      They are inf if nobody noticed the fault
     no_rounds         The longest time without a regional model, at the region's median site
     counts, in_full   Seconds until a version held work from after the fault, and with no discount
     lost              Seconds of a site's work that had a receipt and reached no version

@@ -47,9 +47,18 @@ These are single runs of `bench/run recovery`, on four cores of a crowded machin
 | | Head | 7.8 | 46.5 | 51.2 | 8.3 |
 | Copies, and `takeover_s` of 2. The whole hub still restarts | Worker | 4.6 | 12.5 | 12.5 | 1.9 |
 | | Head | 4.9 | 11.0 | 11.0 | 1.7 |
+| Later, with shifts, overlapping rounds and the stripes' new shares | Worker | 5.1 | 13.9 | 28.0 | 3.0 |
+| | Head, with sites busy for only 0.79 of the time | 8.5 | 15.4 | 57.4 | 2.5 |
+| | The leader's head | 4.6 | 19.0 | 23.8 | 1.7 |
 
 The shorter wait accounts for 3 s. We had expected to need separate work on the missed steps, the probation and the first delta, which had taken up to 18 s after the fetch.
 A hub that is away for 3 s misses one step, so that time fell with no further change.
+
+The later runs are worse, and we did not find which change did that, or whether it is chance. In the worker's run, the hub served 0.5 s after the takeover, but then trailed the run for 15 s.
+The leader's spare served only after 15.5 s. Both probably waited for missed steps on a full link.
+
+A loan of 400 MB took 1.41, 0.91 and 0.77 s over loopback, on the same four cores. That is at most 4.2 Gbit/s, and far under a real LAN's rate. It was not profiled.
+The lender still checks a whole file before it sends any, and all of a machine's loans share the one thread of its links.
 
 ## A planned stop
 
