@@ -10,7 +10,9 @@ The manual names this command as the last resort when the other disks are lost, 
 
 **Fix.** `verify` still replays the whole ledger when it can. If the snapshot goes further, it starts there, as the hub does.
 
-**What is left.** A disk doesn't say whether a chapter was lost or has yet to be fetched. So `verify` reports both as damage, and exits with 1 after the export.
-`restripe` refuses such a disk, and says to serve it first.
+A spare that had been the head for a moment showed the same cause. Its half-fetched ledger stayed on its disk, so `verify` called that hub damaged for good.
+A chapter that a disk lacks is now no damage if that disk has never recovered. `restripe` refuses a head that lacks one, and says to serve it first.
+
+**What is left.** A disk that is two chapters behind can also take a snapshot. Until it has fetched the chapters in between, `verify` reports them as damage, after the export.
 
 **Test.** `RebuildTest.ADiskThatLacksAChapterStillGivesItsNewestVersion`.

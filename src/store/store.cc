@@ -49,13 +49,17 @@ Result<ClaimedFolder> ClaimFolder(FileSystem& files, const Path& folder, const D
 // The older entries that it does have count as salvaged.
 Status GoPastGaps(FileSystem& files, const Path& folder, JournalScan& scan) {
   if (scan.damage.empty()) return {};
-  auto later = ScanLedger(files, folder, ScanFrom::kSnapshot, scan.head.entries);
+  auto later = ScanJournal(files, folder, ScanFrom::kSnapshot);
   HW_TRY(later);
-  if (later->size() <= scan.ledger.size()) return {};
-  later->salvaged.merge(scan.ledger.salvaged);
-  for (std::uint64_t index = 0; std::string & entry : scan.ledger.manifests)
-    later->salvaged[++index] = std::move(entry);
-  scan.ledger = *std::move(later);
+  LedgerScan& ledger = later->ledger;
+  if (ledger.size() <= scan.ledger.size()) return {};
+  // A disk that has never recovered may have yet to fetch chapters, but those it has must be whole.
+  if (scan.head.standing == DiskStanding::kUntrusted && ledger.chapters == scan.ledger.chapters)
+    scan.damage = std::move(later->damage);
+  ledger.salvaged.merge(scan.ledger.salvaged);
+  for (std::uint64_t index = 0; index < scan.ledger.manifests.size(); ++index)
+    ledger.salvaged[index + 1] = std::move(scan.ledger.manifests[index]);
+  scan.ledger = std::move(ledger);
   return {};
 }
 
@@ -126,10 +130,10 @@ Result<StoppedDisk> Store::Inspect(const Path& data_dir, FileSystem& files) {
   auto payloads = std::make_unique<DiskPayloads>(
       files, data_dir / kPayloadFolder, scan.owner->Mark(), DiskPayloads::Access::kReadOnly);
   HW_TRY(payloads->Load(/*only_marked=*/false));
+  HW_TRY(GoPastGaps(files, data_dir, scan));
   StoppedDisk disk{.lock = *std::move(lock), .owner = *scan.owner, .damage = scan.damage};
   disk.damage.insert(disk.damage.end(), payloads->damage().begin(), payloads->damage().end());
   disk.payloads = std::move(payloads);
-  HW_TRY(GoPastGaps(files, data_dir, scan));
   const DiskTrust trust = TrustOf(scan.head, std::nullopt);
   disk.contents = ContentsOf(std::move(scan), trust);
   return disk;

@@ -105,6 +105,12 @@ TEST_F(RebuildTest, ADiskThatLacksAChapterStillGivesItsNewestVersion) {
   ASSERT_TRUE(disk_.Remove(Path(kData) / kChapterFolder / "000000.hw").ok());
   ASSERT_THAT(Versions(), ElementsAre(kNewest - 1, kNewest));
   EXPECT_THAT(Weights(), Each(kNewest));
+  EXPECT_EQ(rebuilt_.lacked_chapters, 1);
+  EXPECT_THAT(rebuilt_.problems, testing::IsEmpty());
+
+  // It has had every chapter by the time that it recovers.
+  store_->journal().SaveAcceptor("", /*recovered=*/true);
+  EXPECT_THAT(Versions(), ElementsAre(kNewest - 1, kNewest));
   EXPECT_THAT(rebuilt_.problems, ElementsAre(HasSubstr("has lost 1024 of its 1027 entries")));
 }
 

@@ -102,6 +102,11 @@ std::vector<std::string> LedgerElsewhere(const ClusterFolder& cluster, const Pat
 
 Status ReadLedger(const ClusterFolder& cluster, const Path& out, OldHub& hub) {
   const JournalContents& journal = hub.head().contents;
+  if (journal.snapshot.index > 0) {
+    return Refused(
+        "the hub lacks old entries of the ledger; serve the run with the old cluster file until "
+        "this hub is ready, and `headwater drain` it again");
+  }
   hub.manifests = journal.manifests;
   const auto read_back = [&hub](std::uint64_t first_index, std::uint64_t count) {
     const auto wanted = std::span(hub.manifests).subspan(first_index - 1, count);

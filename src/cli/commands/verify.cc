@@ -88,6 +88,10 @@ void PrintText(const DiskOwner& owner, const Rebuilt& rebuilt) {
     fmt::print("of the kept versions it lacks {}, as a hub does until it has fetched them\n",
                fmt::join(rebuilt.lacks_kept, ", "));
   }
+  if (rebuilt.lacked_chapters > 0) {
+    fmt::print("it lacks {} of the ledger's chapters, as a hub does until it has fetched them\n",
+               rebuilt.lacked_chapters);
+  }
   for (const std::string& problem : rebuilt.problems) fmt::print("damage: {}\n", problem);
   if (rebuilt.problems.empty()) fmt::print("every check passed\n");
 }

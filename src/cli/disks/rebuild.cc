@@ -109,13 +109,14 @@ class Rebuilder {
       for (std::string& entry : entries) entry = EntryOf(journal, first_index++);
       return entries;
     };
-    Status loaded = ledger_.Resume({.snapshot = journal.snapshot});
+    Status loaded = ledger_.Resume({.snapshot = journal.snapshot, .chapters = journal.chapters});
     if (loaded.ok()) loaded = ledger_.Load(journal.manifests, read_back);
     if (!loaded.ok()) {
       result_.problems.push_back(fmt::format("the ledger's chain breaks at entry {}: {}",
                                              ledger_.size() + 1, loaded.error().message));
     }
     result_.ledger_size = ledger_.size();
+    result_.lacked_chapters = ledger_.lacked_chapters().size();
     result_.chosen_version = ledger_.version();
     kept_ = ledger_.tip().kept;
   }

@@ -30,6 +30,7 @@ struct Rebuilt {
   // Kept versions that they don't give, as when a hub has yet to fetch them. It is a problem if an
   // operator has asked for one.
   std::vector<std::uint64_t> lacks_kept;
+  std::size_t lacked_chapters = 0;  // Of the ledger.
   std::vector<std::string> problems;
 };
 
