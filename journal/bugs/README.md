@@ -95,6 +95,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`status` counted the vote of a hub whose worker's disk was full](full-worker-counts-as-vote.md)
 - [A decay with another formula ruined the model, and nothing was refused](guessed-decay-ruins-the-run.md)
 - [Guessing loads at NumPy and C++ sites lost honest work (a contract)](guessed-loads.md)
+- [Spares take over when the operator stops many machines (open)](handovers-at-a-planned-stop.md)
 - [An optimizer that only measures from its first weights was refused](harmless-copies-are-refused.md)
 - [A new head could serve an older version than the one that it replaced](head-serves-older-than-its-rival.md)
 - [A voting head stood aside for a spare that couldn't recover](head-stands-aside-for-stuck-spare.md)

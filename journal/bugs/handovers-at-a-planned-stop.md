@@ -1,0 +1,17 @@
+# Spares take over when the operator stops many machines (open)
+
+**Found by** an independent test that followed the manual on three regions, each with two stripes and a spare.
+
+**How it shows.** Nothing acknowledged is lost in either case.
+
+- The operator drained the run, and stopped the machines one by one, each head first. The first head handed its stripe to the spare, which took updates again.
+  The sites were still running, so the disks ended two versions after the closing version that `drain` had named.
+- The operator sent SIGTERM to all three heads at once. Each still reached the other two, and so handed its stripe to a spare. No spare could recover, and the run stalled.
+  `status` gave the remedy. Once the old heads were started again, the run went on by itself.
+
+**Cause.** A drain is a mark in the head's runtime folder, which a spare doesn't have. A head decides on a handover alone, without knowing that other heads are stopping too.
+
+**Why it is open.** Leaving the handover out would change little, since a spare takes any stripe that has been silent for `takeover_s`. The first case needs the drain in the ledger.
+The second needs the old heads' disks in any case, because a majority of the votes is on them. Neither change was tried. The manual now gives a safe order.
+
+**Test.** None in the suite.
