@@ -127,6 +127,27 @@ TEST_F(RunHealthTest, NorIfASiteWithMuchOfTheWorkIsSilentBesideOnesThatReport) {
   EXPECT_FALSE(report().has_good_version());
 }
 
+TEST_F(RunHealthTest, SilentAndBrokenSitesCountTogether) {
+  outlier.emplace().set_loss(50);
+  outlier->set_share(0.08F);
+  silent = 0.08F;
+  Train(45, {2});
+  Train(30, {9});
+  ASSERT_TRUE(report().has_spike());
+  EXPECT_FALSE(report().has_good_version());
+}
+
+TEST_F(RunHealthTest, AVersionOfSilentSitesAloneIsNotGood) {
+  Train(35, {2, 2, 2});
+  last_tokens = 64'000;
+  silent = 1;
+  Train(8, {NAN, NAN, NAN});
+  silent = 0;
+  Train(5, {2, 2, 2});
+  Train(30, {9, 9, 9});
+  EXPECT_EQ(report().good_version(), 30);
+}
+
 TEST_F(RunHealthTest, OneSilentSiteOfManyCastsNoDoubt) {
   silent = 0.1F;
   Train(45, {2, 2, 2});

@@ -143,6 +143,12 @@ def a_pass_is_called_done_too_early(record):
     record.data[0]["passes_done"] += 1
 
 
+@caught_by("sites_get_samples")
+def a_site_gets_only_its_first_batches(record):
+    for step in only(site(record, "lima/0"), "step")[10:]:
+        step["samples"] = []
+
+
 @caught_by("lookups_agree")
 def a_look_up_forgets_a_verdict(record):
     next(line for line in record.lookups if line["delta"] == "0/1/1")["verdict"] = "pending"

@@ -131,6 +131,11 @@ TEST(Pace, ASpareThatTakesOverAReplicaOnHalfALinkSoonHasWorkApplied) {
   EXPECT_GT(AppliedOnAThinLinkAfter(&PacedRun::TakeOver), 0);
 }
 
+TEST(Pace, KnownBugASpareWithNoCopyOnHalfALinkSoonHasWorkApplied) {
+  const std::size_t applied = AppliedOnAThinLinkAfter(&PacedRun::TakeOverCold);
+  KnownBug([&] { EXPECT_GT(applied, 0); });
+}
+
 TEST(Pace, AHubThatHasCaughtUpWithAnIdleRunGivesUpItsSketch) {
   constexpr double kCutS = kSettledS + 15;
   constexpr double kHealedS = kCutS + 70;

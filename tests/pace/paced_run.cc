@@ -110,6 +110,11 @@ void PacedRun::TakeOver(RegionId region, double after_s) {
   world_.machine(region).disk = std::move(spare);
 }
 
+void PacedRun::TakeOverCold(RegionId region, double after_s) {
+  TakeOver(region, after_s);
+  world_.machine(region).disk = {.journal = {.trust = DiskTrust::kNone}};
+}
+
 void PacedRun::EditModel(RegionId region, const std::function<void(std::span<float>)>& edit) {
   RegionalStripe& stripe = this->region(region).stripe(0);
   stripe.Edit(TilesOf(*layout_), [&](const Tile& /*tile*/, std::span<float> /*progress*/,

@@ -47,6 +47,8 @@ class PacedRun {
   void Reboot(RegionId region, double after_s);
   // Requires spares. One takes the hub's place, with a copy that is one version behind.
   void TakeOver(RegionId region, double after_s);
+  // The same with an empty disk.
+  void TakeOverCold(RegionId region, double after_s);
   // Calls `edit` on each tile of the model that its sites train from.
   void EditModel(RegionId region, const std::function<void(std::span<float>)>& edit);
 

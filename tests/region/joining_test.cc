@@ -284,6 +284,7 @@ TEST_P(Joining, ASiteJoinsWholeWhileRoundsGoOn) {
   }));
   EXPECT_GT(second.values[0][0], 1);
   EXPECT_THAT(second.values[2], testing::Each(testing::Gt(1))) << "the region's snapshot";
+  EXPECT_THAT(second.values[2], testing::Each(second.values[2][0])) << "of one round";
   EXPECT_THAT(second.values[2], testing::Each(testing::Le(first.values[2][0])));
 }
 

@@ -139,6 +139,11 @@ TEST_F(MeterTest, AnOnlySitesJumpCountsIfItsStepsTakeLonger) {
   EXPECT_EQ(Train(100, larger).tokens, 1024 * 16);
 }
 
+TEST_F(MeterTest, TheSameJumpIsHeldBackBesidePeers) {
+  Train(20);
+  EXPECT_EQ(Train(100, {.step_tokens = 512 * 16, .seconds = 2}).tokens, 1024);
+}
+
 TEST_F(MeterTest, StepsThatMoveNothingCountAtTheEarlierPace) {
   Train(5);
   const SiteUpdate update = Train(20, kTooManySteps);

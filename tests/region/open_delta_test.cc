@@ -88,6 +88,26 @@ TEST_F(OpenDeltaTest, FarOlderWorkIsRefusedAndBookedWithTheNextDelta) {
   EXPECT_THAT(delta_.Close(50).tally.refused_tokens(), testing::ElementsAre(100, 0));
 }
 
+TEST_F(OpenDeltaTest, ARefusalCoversLaterUpdatesOfItsSessionOnly) {
+  Round({UpdateOf("hung", 12)}, 88);
+  SiteUpdate next = UpdateOf("hung", 88);
+  EXPECT_THAT(Round({next}, 88)[0].refusal, HasSubstr("on top of"));
+  next.sources = {{2, 1}};
+  EXPECT_EQ(Round({next}, 88)[0].refusal, "");
+}
+
+TEST_F(OpenDeltaTest, TheTallyHasTheShareOfSitesWhoseLossIsOverdue) {
+  const auto silent_share = [this](std::optional<double> loss) {
+    SiteUpdate speaker = UpdateOf("speaker", 50);
+    speaker.loss = loss;
+    Round({speaker, UpdateOf("mute", 50)}, 50);
+    return delta_.Close(50).tally.silent();
+  };
+  EXPECT_EQ(silent_share(2), 0.5F);
+  EXPECT_EQ(silent_share({}), 0.5F);
+  EXPECT_EQ(silent_share({}), 1);
+}
+
 TEST_F(OpenDeltaTest, WorkOnAReplacedModelIsRefused) {
   SiteUpdate broken = UpdateOf("broken", 50);
   broken.squares.finite = false;
@@ -145,6 +165,13 @@ TEST_F(OpenDeltaTest, SitesThatAreKnownToReturnWaitForEachOtherAndCountInFull) {
   EXPECT_EQ(delta_.FindSuspects(std::span(both).first(1), {}), std::vector{true});
   EXPECT_EQ(delta_.FindSuspects(both, {}), (std::vector{false, false}));
   for (const SiteUpdate& update : both) EXPECT_FLOAT_EQ(Round({update}, 50)[0].share, 0.5F);
+}
+
+TEST_F(OpenDeltaTest, AnUpdateOnTopOfARefusedOneIsNotHeldForItsPeers) {
+  Round({UpdateOf("first", 50), UpdateOf("second", 50)}, 50);
+  ASSERT_EQ(delta_.FindSuspects(std::vector{LongUpdateOf("first")}, {}), std::vector{true});
+  Round({UpdateOf("first", 0)}, 50);
+  EXPECT_EQ(delta_.FindSuspects(std::vector{LongUpdateOf("first")}, {}), std::vector{false});
 }
 
 TEST_F(OpenDeltaTest, ASiteThatMissedTheEndOfAnOutageIsOlderByItsLength) {

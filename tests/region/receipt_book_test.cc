@@ -162,5 +162,21 @@ TEST(ReceiptBook, TellsThePastToASiteThatAlwaysHasAnUpdateInFlight) {
   EXPECT_TRUE(std::ranges::any_of(due, &proto::ToSite::has_past));
 }
 
+TEST(ReceiptBook, TellsNoPastWhileAnUpdateFromBeforeTheHelloIsUnsettled) {
+  ReceiptBook book(0);
+  book.Grant(1);
+  book.Connect(kRank);
+  book.Taken({.site = kRank.name, .sources = {{kSession, 1}}});
+  book.Disconnect(kSession);
+  book.Connect(kRank);
+  const auto tells_past = [&] {
+    return std::ranges::any_of(book.TakeDue(kRank, {}, /*has_peers=*/true),
+                               &proto::ToSite::has_past);
+  };
+  EXPECT_FALSE(tells_past());
+  book.Settle({.site = kRank.name, .sources = {{kSession, 1}}, .refusal = "huge"}, 1);
+  EXPECT_TRUE(tells_past());
+}
+
 }  // namespace
 }  // namespace headwater::regional

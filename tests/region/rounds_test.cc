@@ -366,6 +366,18 @@ TEST_F(TwoInFlight, TheSecondJoinsTheNextRoundAndNoThirdIsCalledBeforeTheFold) {
   EXPECT_THAT(calls_, testing::ElementsAre(0));
 }
 
+TEST_F(TwoInFlight, TheUpdateOfASiteThatHasDialedAgainComesARoundAfterTheSecond) {
+  constexpr SiteId kAgain = 2;
+  rounds_.Exit(0);
+  rounds_.Enter(kAgain, now_);
+  rounds_.Hurry(kAgain);
+  rounds_.Folded(now_);
+  EXPECT_THAT(NextClose(), testing::ElementsAre(0));
+  EXPECT_TRUE(calls_.empty());
+  rounds_.Folded(now_);
+  EXPECT_THAT(rounds_.Advance(now_).calls, testing::ElementsAre(kAgain));
+}
+
 TEST_F(TwoInFlight, TheSecondWaitsUntilTheFirstIsReleased) {
   for (int round = 0; round < 3; ++round) {
     ASSERT_TRUE(rounds_.Hold(0));

@@ -70,6 +70,24 @@ TEST_F(SharedVectorsTest, AFoldThatOvertakesASealGoesIntoTheNextDelta) {
   EXPECT_THAT(Sealed(2), Each(2));
 }
 
+TEST(SharedBuffers, ASnapshotThatOvertakesASealIsNotAddedToTheSealedOne) {
+  SharedVectors vectors(*Layout::Of(
+      {{.name = "w", .shape = {1024}}, {.name = "mean", .shape = {1024}, .buffer = true}}));
+  const std::uint64_t first = vectors.layout().tensor(1).first;
+  const auto write = [&](const Range& values, float value) {
+    const SharedVectors::Locks locks = vectors.Lock(values);
+    std::ranges::fill(values.Of(vectors.progress()), value);
+  };
+  write({first, 2}, 3);
+  vectors.Follow({1, kLossless});
+  write({first, 1}, 5);
+  std::vector<float> seen;
+  vectors.Edit(vectors.tiles(), [&](const Tile& tile, auto progress, auto /*regional*/) {
+    if (tile.values.first == first) seen.assign(progress.begin(), progress.begin() + 3);
+  });
+  EXPECT_THAT(seen, testing::ElementsAre(5, 3, 0));
+}
+
 TEST_F(SharedVectorsTest, ARestTakesAllNoiseBackOnceHoweverSmallTheLastDeltaWas) {
   std::uint32_t sequence = 0;
   for (const float last_size : {1.0F, 0.1F, 0.0F}) {

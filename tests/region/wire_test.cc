@@ -165,6 +165,27 @@ TEST(Wire, ABrokenRuleClosesThatConnectionOnly) {
   EXPECT_TRUE(Eventually([&] { return bystander.Step(), hub->view().open_base.has_value(); }));
 }
 
+TEST(Wire, SlowUploadsBringThinModelsWhichARealSiteFollows) {
+  TestHub hub({.run = "run", .regions = {{.name = "oslo"}}, .silence = 2min, .lan_bits = 32});
+  hub.Begin(1);
+  TestSite real(hub, "real");
+  ASSERT_TRUE(real.Join().ok());
+  ScriptedSite slow(hub);
+  slow.Greet("slow", 1);
+  slow.AwaitVector();
+  std::uint64_t update = 0;
+  int thin_models = 0;
+  ASSERT_TRUE(Eventually([&] {
+    slow.Offer(++update);
+    std::this_thread::sleep_for(300ms);  // Its link.
+    slow.SendAll(1);
+    real.Step(0, /*tokens=*/0);
+    const proto::Model model = slow.Await(proto::ToSite::kModel).value().model();
+    EXPECT_TRUE(!model.thin() || model.same_members()) << "the real site hung up";
+    return model.thin() && ++thin_models == 3;
+  }));
+}
+
 // The site's first update is in, and the hub folds nothing until it is released.
 void DeliverUnfolded(TestHub& hub, ScriptedSite& site, float value) {
   hub.Begin(1);

@@ -20,6 +20,11 @@ void DataChecker::FollowLedger() {
     const proto::Manifest manifest = chosen_.at(positions_.index() + 1);
     if (manifest.has_restore()) model_ = versions_.at(manifest.restore().from());
     Apply(manifest);
+    for (const proto::DataBar& bar : manifest.data().bars()) {
+      Bars& bars = bars_[positions_.sets().at(bar.set()).spec.size()];
+      bars.places.Add(data::Ranges(bar.places()));
+      bars.samples.Add(data::Ranges(bar.samples()));
+    }
     if (manifest.has_payload()) versions_[manifest.version()] = model_;
     for (const data::SetPositions& set : positions_.sets()) CheckPasses(set);
   }
@@ -38,7 +43,7 @@ void DataChecker::Apply(const proto::Manifest& manifest) {
                                   const proto::DataDone& done, const data::Ranges& places) {
     const proto::DataSet& spec = positions_.sets().at(done.set()).spec;
     // Sites pass over these, once they have heard.
-    const data::Ranges& barred = positions_.sets().at(done.set()).barred_samples;
+    const data::Ranges& barred = bars_[spec.size()].samples;
     const data::Order order(spec);
     Held& held = model_[spec.size()];
     for (const data::Span& span : places) {
@@ -75,10 +80,15 @@ void DataChecker::CheckPasses(const data::SetPositions& set) {
   const data::Order order(set.spec);
   World::Require(held.repeats == set.repeats,
                  "the ledger miscounts the repeats that the model holds");
+  World::Require(std::cmp_equal(set.Done().count(), std::ranges::count(held.done, true)),
+                 "the ledger miscounts the samples that the model holds");
+  const auto is_barred = [](const data::Ranges& bars, std::uint64_t number) {
+    return number % kBarredEvery < kBarredRun && bars.Has(number);
+  };
   for (std::uint64_t place = 0; place < passes * size; ++place) {
     World::Require((place < held.done.size() && held.done[place]) ||
-                       place % kBarredEvery < kBarredRun ||
-                       set.barred_samples.Has(order.SampleAt(place)),
+                       is_barred(bars_[size].places, place) ||
+                       is_barred(bars_[size].samples, order.SampleAt(place)),
                    "a pass is said to be done, and the model lacks one of its samples");
     World::Require((place < held.done.size() && held.done[place]) != set.skipped.Has(place),
                    "the ledger is wrong about which places were skipped");

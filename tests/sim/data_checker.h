@@ -31,6 +31,10 @@ class DataChecker {
     std::vector<bool> done;  // By place.
   };
   using Model = std::map<std::uint64_t, Held>;
+  struct Bars {
+    data::Ranges places;
+    data::Ranges samples;
+  };
 
   void Apply(const proto::Manifest& manifest);
   void CheckPasses(const data::SetPositions& set);
@@ -38,6 +42,7 @@ class DataChecker {
   const Ledger& chosen_;
   data::Positions positions_;
   std::map<DeltaId, std::vector<TrueSample>> deltas_;
+  std::map<std::uint64_t, Bars> bars_;
   Model model_;
   std::map<std::uint64_t, Model> versions_;
   std::map<std::uint64_t, std::uint64_t> most_passes_done_;

@@ -2,6 +2,7 @@
 #include <random>
 
 #include "base/convert.h"
+#include "base/pack.h"
 #include "ledger/ledger.h"
 #include "store/fixture.h"
 
@@ -45,7 +46,8 @@ class RandomRun {
     manifest.mutable_payload();
     manifest.set_version(tip.versions);
     manifest.set_steps(static_cast<float>(random_() % 100) / 7);
-    if (tip.versions == 0) *manifest.mutable_model() = ToProto(std::vector<TensorSpec>{{"w", {8}}});
+    if (tip.versions == 0)
+      *manifest.mutable_model() = ToProto(std::vector<TensorSpec>{{"w", {8}, DType::kBFloat16}});
     if (tip.versions < 2) return;
     if (!OneIn(4)) *manifest.add_attested() = ToProto(Version{tip.versions - 1, {1, random_()}});
     if (OneIn(700)) manifest.mutable_rule()->set_outage(9);
@@ -224,6 +226,16 @@ TEST_F(LongLedgerTest, NoCrashOrFailureWhileItFilesLosesAnEntry) {
   ExpectAsAFullReplay();
 }
 
+TEST_F(LongLedgerTest, NoCrashLeavesASnapshotWithoutItsChapters) {
+  for (int calls = 0, crashed = 1; crashed != 0; ++calls) {
+    Learn(ledger_.size() + kChapterEntries);
+    crashed = CrashesAfter(calls, [&] { std::ignore = ledger_.File(store_->journal()); }) ? 1 : 0;
+    Start();
+    ASSERT_THAT(ledger_.lacked_chapters(), IsEmpty());
+    Grow(whole_.size());
+  }
+}
+
 TEST_F(LongLedgerTest, TheScrubFindsDamageInAChapterAndACopyMendsIt) {
   Grow(2500);
   const Bytes sound = disk_.bytes(kFirstChapter);
@@ -258,6 +270,53 @@ TEST_F(LongLedgerTest, AHubThatSkipsToASnapshotKnowsWhatItLacksUntilItHasAll) {
   ExpectAsAFullReplay();
   store_.reset();
   EXPECT_EQ(Store::Inspect(kData, disk_)->contents.manifests.size(), 4200);
+}
+
+TEST_F(LongLedgerTest, ASecondSkipKeepsTheFirstGapAndNoneGoesBack) {
+  Choose(2100);
+  const std::string older = whole_.snapshot().bytes;
+  ASSERT_TRUE(ledger_.SkipTo(older, store_->journal()).ok());
+  Choose(3100);
+  ASSERT_TRUE(ledger_.SkipTo(whole_.snapshot().bytes, store_->journal()).ok());
+  EXPECT_THAT(ledger_.lacked_chapters(), ElementsAre(0, 1, 2));
+  EXPECT_FALSE(ledger_.SkipTo(older, store_->journal()).ok());
+  EXPECT_EQ(Start().snapshot.index, 3072);
+}
+
+TEST_F(LongLedgerTest, APeersSnapshotOfAnotherFormIsRefusedThoughItParses) {
+  Choose(1100);
+  const std::string rest = whole_.snapshot().bytes.substr(Pack(kSnapshotForm).size());
+  EXPECT_FALSE(ledger_.SkipTo(Pack(kSnapshotForm + 1) + rest, store_->journal()).ok());
+  EXPECT_TRUE(ledger_.SkipTo(Pack(kSnapshotForm) + rest, store_->journal()).ok());
+}
+
+TEST_F(LongLedgerTest, AStrayChapterWithGoodChecksumsIsNotRead) {
+  Grow(2500);
+  JournalContents contents = Reboot();
+  contents.read_back = [this](auto /*first*/, auto /*count*/) { return whole_.ReadChapter(1); };
+  Resume(contents);
+  EXPECT_FALSE(ledger_.Read(7).ok());
+  EXPECT_TRUE(ledger_.Read(kChapterEntries + 7).ok());
+}
+
+TEST_F(LongLedgerTest, AStartKnowsWhatOnlyOneOldEntrySaid) {
+  Choose(5);
+  proto::Manifest rare = run_.Next(whole_);
+  rare.mutable_rule()->set_outage(9);
+  rare.mutable_judgements()->at(0).mutable_tally()->set_fp32_tensors(1);
+  *rare.mutable_constants() =
+      ToProto(std::vector<TensorSpec>{{.name = "rope", .shape = {4}, .fingerprint = {1}}});
+  proto::DataSet& set = *rare.mutable_data()->add_sets();
+  set.set_size(77);
+  set.set_block(1);
+  set.set_passes(1);
+  whole_.Append(rare);
+  Grow(kChapterEntries);
+  ASSERT_EQ(Start().snapshot.index, kChapterEntries);
+  EXPECT_THAT(ledger_.last_outage(), testing::FieldsAre(testing::_, 9, testing::_));
+  EXPECT_EQ(ledger_.TensorsToExport().at(0).dtype, DType::kFloat32);
+  EXPECT_EQ(ledger_.constants().size(), 1);
+  EXPECT_EQ(ledger_.positions().sets().at(0).free.count(), 77);
 }
 
 }  // namespace

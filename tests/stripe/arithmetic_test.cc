@@ -162,6 +162,12 @@ TEST_F(PredictorTest, BuffersAreTheRegionsUntilAVersionSettlesThemAndAnOldDeltaI
   EXPECT_THAT(Revised(2), Each(40));
 }
 
+TEST_F(PredictorTest, BuffersAreThoseOfTheNewestDeltaInFlight) {
+  std::ranges::fill(progress_, 0);
+  predictor_.AddDelta(2, 0, Shards(3, Constant(5)));
+  EXPECT_THAT(Revised(2), Each(5));
+}
+
 TEST_F(PredictorTest, AStoredStepOfFormat2IsAddedToBuffers) {
   rule_.clear_arithmetic();
   model_.Apply(Shards(3, Constant(4)), rule_);

@@ -74,6 +74,7 @@ CHECKS: tuple[tuple[str, Callable[[Record], Iterator[str]]], ...] = (
     ("P9", samples.samples_at_most_once),
     ("P9", samples.samples_are_as_listed),
     ("P9", samples.done_passes_are_whole),
+    ("P9", samples.sites_get_samples),
 )
 
 

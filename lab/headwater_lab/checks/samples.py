@@ -10,7 +10,10 @@ from typing import NamedTuple
 
 from headwater_lab.checks.marks import Cells, Expectation
 from headwater_lab.checks.weights import earlier_versions, gains, snapshot_version
-from headwater_lab.records.record import Record, Update
+from headwater_lab.records.record import Record, Update, only
+
+# A site may wait for samples for a moment, as after a fault.
+MOST_EMPTY_STEPS = 100
 
 Sample = tuple[int | None, int]  # Its pass, which a site in a long cut has none of, and its index.
 
@@ -107,3 +110,12 @@ def done_passes_are_whole(record: Record) -> Iterator[str]:
                 sample = divmod(place, state["size"])
                 if not (held.done[sample] and held.surely[sample] + held.perhaps[sample]):
                     yield f"version {last} lacks {_named(sample)}, though that pass is done"
+
+
+def sites_get_samples(record: Record) -> Iterator[str]:
+    """The lab's sites step on without a batch, and the other checks pass if none ever comes."""
+    for site, lines in record.sites.items():
+        steps = only(lines, "step")
+        empty = sum(step.get("samples") == [] for step in steps)
+        if empty > max(MOST_EMPTY_STEPS, len(steps) / 2):
+            yield f"{site.name} had no batch for {empty} of its {len(steps)} steps"

@@ -350,18 +350,20 @@ def test_a_table_has_no_holes_after_its_hub_has_crashed(voting_run):
 def test_a_restarted_hub_that_is_behind_takes_back_none_of_a_sites_counts(tmp_path):
     run = LocalRun(tmp_path / "run", "beat = 0.1", regions=["north", "east", "west"])
     made, generator = torch.zeros(400), torch.Generator().manual_seed(0)
-    resets = []
+    resets, snapshots = [], [made.clone()]
 
     def count():
         picked = torch.randperm(400, generator=generator)[:20]
         for counts in (made, loop.model.ints, loop.model.floats):
             counts[picked] += 1
+        snapshots.append(made.clone())
         loop.climb(1)
         if not made.equal(loop.model.floats):
             # A hub that is slow to start makes an update too old, and its site takes the run's.
             resets.append(loop.site.version)
             assert len(resets) <= sum(r.verdict == "refused_update" for r in loop.site.receipts)
             made.copy_(loop.model.floats)
+            assert any(made.equal(snapshot) for snapshot in snapshots)
         assert made.equal(loop.model.ints.float())
 
     def pass_together(watched, versions):
