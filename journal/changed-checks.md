@@ -246,3 +246,65 @@ The same reader read these, and ran none of them.
 | The export of a short run | Stricter: 0.15 again at the default bits, and expected to fail at 1.2 |
 | A small decay in bf16, the removed region's status, and `Beat` | As strict. A fused step is now refused, which the new test requires wherever any decay is taken |
 | An outside checker of records | Read from its author's list only. Below 30 Mbit/s it no longer requires that a hub holds every kept version in time, which the manual doesn't promise. Its other excuses cover faults and checks that are new |
+
+## After 0ee2d06
+
+A reader who wrote none of them read the changes to tests/, spec/, scenarios/, bench/ and the lab's checks, up to 68518f8. No test's time limit or seed number was changed to make it pass.
+
+### Weaker, and strict again
+
+| Check | What it let through | Now |
+|---|---|---|
+| A spare that takes over a replica on half a link | The expected failure began to pass because the test gave the spare a warm copy, and the known issue was deleted. A spare with no copy still gets no work applied in 100 s | That case is an expected failure and a known issue again. The test with a copy stays |
+| `Joining.ASiteJoinsWholeWhileRoundsGoOn` | Its new range allowed a buffer that was torn between rounds | All values must be equal |
+
+### Weaker, and left so
+
+| Check | Why |
+|---|---|
+| `test_a_restarted_hub_that_is_behind_takes_back_none_of_a_sites_counts` allows one reset for each refused update | It was changed after it failed on a starved host. The manual does say that a refusal gives a site the run's buffers, so the old test asked too much. The new one accepted any values, and now requires an earlier snapshot. The first refusal must be for staleness, as it was in that failure's log |
+| `Joining.ASiteJoinsWholeWhileRoundsGoOn` has a range in place of a value | The round of the join isn't known. `Training.ASiteThatJoinsBeforeALeaversVersionIsAdoptedGetsTheLeaversBuffers` is exact |
+| The test of a herd checks only the oldest connection | The first form checked all of them, but could not fail. The oldest is the one that was pushed out |
+| New faults and messages give the simulator's seeds other draws | One mutant that a single seed caught is now caught by a unit test alone. Only two of the mutants in `tests/sim/mutants.toml` were run again in this reading, so others may have been lost the same way |
+
+### As strict
+
+| Check | Reading |
+|---|---|
+| The simulator's copy of a ledger stops at the holder's first gap | It was changed after two seeds broke P1. The model was wrong: `LedgerCopy` appends only entries that chain, and opens no copy that lacks a chapter. The seeds and the check are the same |
+| Buffers in the audit, the simulator, tests/region and tests/stripe | The contract changed, and every applied snapshot must now count. The audit skips fewer versions, and two waits that hid bugs are gone |
+| `--kind life` skips one check during a whole shift, and its links bear 15 s of silence | As the product's do. Both rewritten mutants are caught in the first 62 seeds, one by that very check |
+| The simulator excuses an entry that a snapshot skipped | P1 now counts only disks with no gap, and each snapshot must equal a full replay's |
+| Tests of spares delete the warm copies | That keeps the cases that they were written for |
+| A start reads part of a long ledger, a short run's export, a lossy path, and the noise of many runs | Stricter: three expected failures now pass, and a limit went from 1.0 to 0.7 |
+| Full feedback must ring when 0.9 of the error is undone, and not 0.7 | That is only the control. Half feedback must pass at both |
+| Counts of dials and of scrubbed entries, and the loads of stripes | Other numbers, still exact |
+| Scripted sites keep an early call and report their resets, and scripted stripes take one order for a site | They follow the protocol. `Wire.AnUpdateOnTopOfARefusedOneIsRefusedUntilItsSiteIsReset` has the case with no reset |
+| The lab keeps a slow reading of a link if it took under 2% of the time since the last | Such readings were dropped, so P8 sees more. A share can be 2% off between two of them |
+| `vouch.pml`, the lab's takeover of 2 s, thinner uneven budgets, and samples in chaos | More states, less time or more load, with the same assertions |
+
+### Holes in the checkers of P9
+
+| Hole | Now |
+|---|---|
+| The simulator excused 7 places in every 100, which the operator might have barred, and took barred samples from the product's own state | It excuses only what a manifest barred. A new mutant fails 9 of 150 seeds |
+| The simulator compared the ledger's done places with the model's only in finished passes | It compares their counts after every entry |
+| The lab's checks passed if no site ever got a batch | A site must have one for half of its steps, unless it lacks no more than 100 |
+| Neither limits recorded repeats, or waits for a batch | Open: only tests/data does, in virtual time. In four lab records, under 1% of the steps had no batch. Sites had none for 0.4 s just after a cut, and one had none for 3.1 s in chaos with a set of 104 samples. P9 lists no such wait |
+| If `headwater data` fails at the end of a lab run, P9 is reported as not checked, and the run passes | Open. Only `test_checker.py` fails on such a note |
+
+### Faults that were put in on purpose
+
+Each fault went in alone, behind a switch in one build. The tests of its own part were run on it, and not the whole suite, so a slower test may also notice some.
+
+| Part | Faults | Noticed | Those that weren't, and now have a test |
+|---|---|---|---|
+| The ledger's snapshots | 14 | 5 | A start forgets the layout, the data's positions, later constants or the count of fp32 tensors. A second skip forgets the first gap. A skip goes backwards, or takes a snapshot of another form. A stray chapter is read. A snapshot is saved before its chapters |
+| Overlapping rounds | 15 | 7 | The hub or the site ignores that a model has 2 bits. A refusal outlives its session. A site that dials again overtakes its own update, or hears its past too early. The hub drops a rank's earlier refusal. An update on top of a refused one is held |
+| A joining site's buffers | 5 | 3 | The older of two deltas in flight wins. A snapshot is added to the one that it overtook |
+| The meter and good versions | 6 | 1 | A site with peers gets an only site's allowance. A region reports no silent site, or calls one silent too soon. Either of the two uses of the silent share is left out |
+| Readiness, the size limit, dropped samples and shifts | 5 | 5 | |
+
+The product passed every new test. One fault is still unnoticed: `Rounds::HandOn` without its check for two updates of one site. The check of their rounds seems to cover the same cases.
+
+No new test was found that can't fail. The new sleeps pace a workload, and none waits for a result.

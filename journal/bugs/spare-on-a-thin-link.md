@@ -10,4 +10,4 @@
 
 **Fix.** A spare starts from [a copy](../warm-spares.md), so it has no checkpoint to fetch. A region that loses its head and the copy at once is as slow as before.
 
-**Test.** `Pace.ASpareThatTakesOverAReplicaOnHalfALinkSoonHasWorkApplied`.
+**Test.** `Pace.ASpareThatTakesOverAReplicaOnHalfALinkSoonHasWorkApplied`. With no copy, `Pace.KnownBugASpareWithNoCopyOnHalfALinkSoonHasWorkApplied` is expected to fail.

@@ -361,7 +361,8 @@ def test_a_restarted_hub_that_is_behind_takes_back_none_of_a_sites_counts(tmp_pa
         if not made.equal(loop.model.floats):
             # A hub that is slow to start makes an update too old, and its site takes the run's.
             resets.append(loop.site.version)
-            assert len(resets) <= sum(r.verdict == "refused_update" for r in loop.site.receipts)
+            refusals = [r.refusal for r in loop.site.receipts if r.verdict == "refused_update"]
+            assert len(resets) <= len(refusals) and "stale" in refusals[0]
             made.copy_(loop.model.floats)
             assert any(made.equal(snapshot) for snapshot in snapshots)
         assert made.equal(loop.model.ints.float())
