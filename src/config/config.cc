@@ -312,7 +312,9 @@ Result<std::string> ReadClusterText(const std::filesystem::path& file) {
   }
   std::string text(size, '\0');
   if (!std::ifstream(file).read(text.data(), std::ssize(text))) {
-    return Error{ErrorCode::kIo, fmt::format("can't read {}; check its mode", file.string())};
+    return Error{ErrorCode::kIo,
+                 fmt::format("can't read {}; check its mode, and that nothing is writing it",
+                             file.string())};
   }
   return text;
 }

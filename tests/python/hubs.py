@@ -49,7 +49,9 @@ class Hubs:
         for region in regions:
             (self.home(region) / "credentials").mkdir(parents=True, exist_ok=True)
             for name in ("cluster.toml", f"credentials/hub-{region}.pem"):
-                shutil.copy(self.folder / name, self.home(region) / name)
+                # A hub that is starting must not find half a file.
+                whole = shutil.copy(self.folder / name, self.home(region) / "incoming")
+                whole.replace(self.home(region) / name)
 
     def __enter__(self):
         return self
