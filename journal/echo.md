@@ -52,6 +52,32 @@ It is stable at any width, so the rule that dropped a part of the noise below 1 
 
 The last row was rejected. `curves` has little gradient noise, and under Adam each region swings by itself, which the gate takes for noise. At 2 steps a version it ended 1.5 to 2 times higher.
 
+## Results
+
+| | Before | After |
+|---|---|---|
+| The main job on an idle machine, seeds 62 and 63 | 115.6, 112.3 s | 101.3, 100.7 s |
+| Seed 61, on a starved host | Cut off by the timing's limit | 108.5 s |
+| W, seeds 2 to 4 | 218, 226, 222 | 215, 227, 215 |
+| With a tied head | 266, 270, 267 | 260, 263, 257 |
+| W run on to a loss of 3.45, seed 2 | 527 | 521 |
+| S after 1,600 decaying steps | 1.558 | 1.553 |
+| The small transformer after 3,000 | 1.650 | 1.644 |
+
+The goal of 92 s is missed. In virtual time the full-size job now takes 233 steps, or 93 s. W has 4 regions of 2 sites, and gains far less than the stand-in.
+
+We ran `bench/run rule jobs` at the usual rate and at three times it, on one seed. Most losses moved by under 1%. **These got worse:**
+
+| Job | Before | After |
+|---|---|---|
+| `convnet`, under SGD at three times its rate, seeds 1 to 3 | 0.352, 0.362, 0.353 | 0.367, 0.372, 0.359 |
+| `curves`; but at three times its rate | 1.8e-5; 1.7e-5 | 2.2e-5; 1.4e-5 |
+| `bowl` | 0.00171 | 0.00176 |
+| `rare-words`; but at three times its rate | 0.300; 0.184 | 0.304; 0.179 |
+| `own-words` at three times its rate | 3.9e-4 | 4.0e-4 |
+
+We didn't find which change costs the convnet. It is unchanged at its usual rate. `window-sgd` still bears 30 times its rate, which was tried with the rejected, larger pull.
+
 ## What failed
 
 Unless a row gives its own base, it was added to an echo of 0.7 with slower feedback, at 252 to 256 on S.

@@ -48,7 +48,7 @@ So the leader waits for no seal, and a stop has no more versions than before. Th
 | At 1.2 bits, on a busy machine | 0.2.0 | Before | After |
 |---|---|---|---|
 | A run of one delta: its error over its length | Under 0.15 | 0.89 | Under 0.15 |
-| The bowl, for 300 steps | 0.0022, 0.0029, 0.0022 | 0.0023 to 0.0036 | 0.0024 to 0.0034, in seven runs |
+| The bowl, for 300 steps | 0.0022, 0.0029, 0.0022 | 0.0023 to 0.0036 | 0.0024 to 0.0034, in eight runs |
 | Idle rows' median error, 768 and 16 wide | 0.003 and 0.003 | 0.012 and 0.22 | 0.004 and 0.13 |
 | 100 equal steps of one vector | 0.03, 0.06 | 0.06 | 0.10, 0.13 |
 | The same, beside masked tensors | 0.04, 0.06 | 0.14 | 0.28 |
