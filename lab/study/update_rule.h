@@ -55,7 +55,7 @@ class UpdateRule {
   void AdvanceTo(double now);
   void Rejoin(Region& region);
   void Seal(double now, bool closing);
-  void See(std::size_t flight, const Range& shard);
+  void See(std::size_t flight, const Range& tile);
   // What `work` decodes to.
   [[nodiscard]] Floats Send(double bits, const Floats& work, Floats& rest);
   void DropRests(std::size_t hub);
