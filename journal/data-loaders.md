@@ -41,7 +41,24 @@ read would share them among all forked workers afterwards. So the callback reads
 We hoped to delete all the code that gives a Trainer's loader a seed of its own. Only the rotated sequential sampler went. A sampler that groups rows by length sorts across 50 batches, and a
 lease's batch goes whole into one step. A stream that skips, takes or interleaves can't be read file by file. Those keep their reseeding, and get a warning.
 
-Streams go by files, so their rows have no exact promise. Numbering rows within files would give one. But each lease would then read its file from the start, and the lengths are unknown.
+## When a file is done
+
+At first a file was done with the step that had its last row, and [faults lost rows](bugs/stream-loses-rows.md).
+
+| Option | Verdict |
+|---|---|
+| Number the rows within files | Exact. But each lease would read its file from the start, and the lengths are unknown |
+| The site trains lost rows again from memory | They are lost if the site crashes too, since the file is done by then |
+| Every update that ends a file waits for earlier verdicts | With small files, rounds would slow to the pace of versions, and stop in a cut |
+| **A later update names the file, once the verdicts have come** | Chosen, since no message changes |
+| An empty update names a leaving site's last files | Not tried. All ranks would have to seal it, and the update rule would see a delta with no work |
+
+The price is that one lost update repeats whole files, and the ledger doesn't count those rows.
+
+A site that left right after a seal also repeated the files that it had just finished, as two existing tests showed. So the update that ends a file now waits up to 5 s for the verdicts.
+That helps only where versions are quick. With very small files such a site sends one update for each verdict, and we haven't measured what that does to the loss.
+
+Our first try asked whether to delay a seal before the library knew that the step ends a file. A last file could then be trained again and again, since no update followed to name it.
 
 ## What it gains
 

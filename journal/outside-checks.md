@@ -30,11 +30,11 @@ and made to leave. Hubs were killed, paused, stopped, wiped and cut off for up t
 | 13 such runs with 139 faults and commands, five at 7d98a0b and eight at b4a00bf | Every pass ended, and the model and the ledger agreed on every sample |
 | Three more at 06b8693, with 15 to 60 Mbit/s inside each region | The same. One site's `leave` raised though the pass was done, since its last update was refused as stale and others had trained those samples |
 | Two sites of two ranks with workers, with a kill, a pause and a hub's crash: three plain jobs and two Trainers | The export had exactly the listed rows, and the ledger listed none twice |
-| The same faults, with two Trainers of one rank on a stream of 60 files | 16 rows of done files were in no version, and 528 of the 4,816 rows drawn were repeats. The manual allows both |
+| The same faults, with two Trainers of one rank on a stream of 60 files | 16 rows of done files were in no version, and 528 of the 4,816 rows drawn were repeats. [That loss is fixed](bugs/stream-loses-rows.md) |
 | One Trainer in eight forms, such as early ends of epochs, a set smaller than a batch, and `auto_find_batch_size` | No row was listed that wasn't trained |
 | The GPT and Trainer examples, today's and those of release 0.2.0, with two members | All ran |
 
-**Found.** [Loops that left an iteration lost or repeated samples](bugs/left-iteration-loses-samples.md), [three things can keep a pass from ending](bugs/pass-does-not-end.md),
+**Found.** [Loops that left an iteration lost or repeated samples](bugs/left-iteration-loses-samples.md), [three things kept a pass from ending](bugs/pass-does-not-end.md),
 and `Data.of` took a path for a set of its characters.
 
 **False alarms.** Three runs stalled until we resumed them by hand, since the load had only restarted its drained hubs. A short loop twice passed its limit of 45 s.

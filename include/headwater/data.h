@@ -88,6 +88,12 @@ class Sampler {
   // no tokens, or reaches no version, the run hands out its samples again. It fails for a batch
   // that was used or given back before, and does nothing for the id 0.
   virtual Status Use(std::uint64_t batch) = 0;
+  // From now on each step may train a part of this batch, as of a file, until Use names the last
+  // one. The batch is done only if all those steps are applied. Otherwise it is handed out again.
+  // Take the next batch before that last step, and call Use before the step's Plan.
+  virtual void Begin(std::uint64_t batch) = 0;
+  // This batch has nothing to train, as an empty file. The pass counts it as skipped.
+  virtual void PassOver(std::uint64_t batch) = 0;
   // This batch won't be trained.
   virtual void GiveBack(std::uint64_t batch) = 0;
   // Gives back all that is not used, and asks for no more. Leave does that too.

@@ -180,7 +180,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Overloaded hubs removed running sites as silent](overloaded-hub-removes-sites.md)
 - [A site's own count in a buffer was set back after its hub paused](own-count-falls-back.md)
 - [A program with its own `proto/common.proto` aborted before `main`](own-proto-aborts-program.md)
-- [Three things can keep a pass from ending (open)](pass-does-not-end.md)
+- [Three things kept a pass from ending (one is open)](pass-does-not-end.md)
 - [A path that dropped only large packets cost a region its work, or stopped versions](path-drops-large-packets.md)
 - [One pause let a site's padded steps count for good](pause-hides-padded-steps.md)
 - [A test's paused hub went on by itself](paused-hub-is-woken.md)
@@ -324,6 +324,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A stop over very thin links ran out of time, and lost unjudged work](stop-over-thin-links.md)
 - [A stray file among the credentials stopped commands](stray-credential-files.md)
 - [One stray version made `status` call a stalled run advancing](stray-version-hides-a-stall.md)
+- [A fault lost rows of a stream's done files](stream-loses-rows.md)
 - [A buffer of one value with a stride crashed `join`](strided-value-crashes-join.md)
 - [`verify --export` saved nothing from stripes that shared only an old version](stripes-share-an-old-version.md)
 - [Stopping a hub's stripes one by one waited 60 s for each](stripes-stop-one-by-one.md)

@@ -46,6 +46,10 @@ class PythonSampler {
     sampler.def("use", [raise](PythonSampler& self, std::uint64_t batch) {
       if (const Status status = self.Alive()->Use(batch); !status.ok()) raise(status.error());
     });
+    sampler.def("begin",
+                [](PythonSampler& self, std::uint64_t batch) { self.Alive()->Begin(batch); });
+    sampler.def("pass_over",
+                [](PythonSampler& self, std::uint64_t batch) { self.Alive()->PassOver(batch); });
     sampler.def("give_back",
                 [](PythonSampler& self, std::uint64_t batch) { self.Alive()->GiveBack(batch); });
     sampler.def("close", [](PythonSampler& self) { self.Alive()->Close(); });

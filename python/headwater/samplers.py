@@ -34,6 +34,10 @@ class Sampler:
         """Waits until the run has samples for this site, or has done all passes."""
         return self._supply.remains()
 
+    def give_back(self) -> None:
+        """The loop has skipped what it got since its last step, and wants that trained later."""
+        self._supply.on_skipped_step()
+
     def close(self) -> None:
         """Gives back all that no step holds, and asks for no more. Leaving does that too."""
         self._supply.close()
@@ -73,10 +77,6 @@ class Batches(Sampler):
                 taken.receive()
             yield taken.indices[self._part :: self._parts].tolist()
 
-    def give_back(self) -> None:
-        """The loop has skipped what it got since its last step, and wants that trained later."""
-        self._supply.on_skipped_step()
-
 
 class Stream(Sampler, Generic[Row]):
     """Lists of rows, from `Site.stream`. An iteration goes on where the last one stopped."""
@@ -88,10 +88,12 @@ class Stream(Sampler, Generic[Row]):
         read: Callable[[int], Iterable[Row]],
         size: int,
         at_once: int,
+        on_last_row: Callable[[Taken], None] = Taken.receive,
     ) -> None:
         super().__init__(supply, part)
         self._read, self._size, self._at_once = read, size * self._parts, at_once
         self._batches: Iterator[list[Row]] | None = None  # It has the files that are half read.
+        self._on_last_row = on_last_row
         self._iteration = 0
         self._last: list[Row] = []
         self._first_at = self._last_at = 0  # The site's steps when those batches were given out.
@@ -126,28 +128,32 @@ class Stream(Sampler, Generic[Row]):
     def _read_files(self, take: Callable[[bool], Taken | None]) -> Iterator[list[Row]]:
         files: deque[tuple[Taken, Iterator[Row], Row]] = deque()  # Each with its next row.
         rows: list[Row] = []
+        ended: list[Taken] = []  # The files that end with these rows.
 
         def read_on(taken: Taken, reader: Iterator[Row]) -> None:
             try:
                 files.append((taken, reader, next(reader)))
             except StopIteration:
-                taken.receive()
+                (ended.append if rows else self._supply.pass_over)(taken)
 
-        while True:
+        def open_files() -> None:
             while len(files) < self._at_once and (taken := take(True)):
                 read_on(taken, iter(self._read(int(taken.indices[0]))))
-            if not (count := len(files)):
-                if not rows:
-                    return
+
+        open_files()
+        while files:
+            taken, reader, row = files.popleft()
+            rows.append(row)
+            read_on(taken, reader)
+            if taken in ended[-1:]:  # Before the step, so the library knows whether more follow.
+                open_files()
+            if len(rows) == self._size or not files:
+                while ended:
+                    self._on_last_row(ended.pop())
                 yield rows[self._part :: self._parts] or rows[-1:]
                 rows.clear()
-            while files and len(files) == count:
-                taken, reader, row = files.popleft()
-                rows.append(row)
-                read_on(taken, reader)
-                if len(rows) == self._size:
-                    yield rows[self._part :: self._parts]
-                    rows.clear()
+                if not files:
+                    open_files()
 
 
 def _needs_per_step(who: str) -> HeadwaterError:

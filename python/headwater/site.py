@@ -195,7 +195,7 @@ class Site:
         """Lists of `size` rows, from files that no other site gets in the same pass.
 
         `read` gives the rows of the file with that index, in the same order on every rank. It mixes
-        `at_once` files. A file counts as trained with the step that has its last row.
+        `at_once` files. A file is done once versions hold all of its rows.
         """
         check_count("at_once", at_once)
         part = self._checked_part(part, size)
@@ -364,6 +364,10 @@ class Site:
 
     def _report_loss(self, loss: SupportsFloat) -> None:
         self._native.report_loss(float(loss))
+
+    def _before_plan(self) -> None:
+        for supply in self._supplies.copy():
+            supply.before_plan()
 
     def _count_step(self, tokens: int) -> None:
         self._native.set_unit(self._counted_unit)

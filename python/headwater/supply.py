@@ -42,6 +42,7 @@ class Taken:
     indices: Numbers
     # Whether the loop has it, so that the next step holds it.
     is_received: Callable[[], bool] = lambda: False
+    comes_again: bool = False  # It is a file, and a step on it was skipped.
 
     def receive(self) -> None:
         self.is_received = lambda: True
@@ -74,6 +75,7 @@ class Supply:
         self._lock = threading.RLock()  # A loader's thread may take batches during a step.
         self._taken: list[Taken] = []
         self._skipped: list[Taken] = []
+        self._planned: list[Taken] = []  # Files that end with the step that is under way.
         self._retried: set[int] = set()
         self._is_closed = False
         self.per_step = per_step  # So many more batches count as received at each step.
@@ -109,6 +111,8 @@ class Supply:
         while True:
             outlook, is_idle, taken = self._ask()
             if outlook is Outlook.READY:
+                if self._by_files and self._sampler:
+                    self._sampler.begin(taken.id)
                 return taken
             if outlook is Outlook.DONE or not (may_wait and is_idle):
                 return None
@@ -137,16 +141,27 @@ class Supply:
         with self._lock:
             self._return(self._pop(received))
 
+    def pass_over(self, taken: Taken) -> None:
+        """It has nothing to train, so it needs no step."""
+        with self._lock:
+            self._taken.remove(taken)
+            if self._sampler:
+                self._sampler.pass_over(taken.id)
+
+    def before_plan(self) -> None:
+        """The plan of a step depends on the files that it ends."""
+        if self._by_files:
+            with self._lock:
+                self._planned += self._use_received()
+
     def on_step(self, has_tokens: bool) -> None:
         """Comes right before the library's step. A batch with no tokens goes with the next one."""
         with self._lock:
             self.receive(self.per_step)
-            held = self._pop(received=True) if has_tokens else []
+            held = self._use_received() if has_tokens else []
+            self._planned.clear()
             self._accumulates |= len(held) > 1 or self._by_files
             self._stepped_in = self.iteration
-            for taken in held:
-                if self._sampler:
-                    self._sampler.use(taken.id)
             self._return(self._skipped)
             if not self._taken:
                 self.site._supplies.discard(self)
@@ -158,14 +173,14 @@ class Supply:
         overflow, so a batch that always overflows must not come back for ever."""
         with self._lock:
             self.receive(self.per_step)
-            for taken in () if self._by_files else self._pop(received=True):
-                if not self._retried.issuperset(indices := taken.indices.tolist()):
-                    self._retried.update(indices)
-                    self._skipped.append(taken)
-                else:
-                    self._taken.append(taken)
-                    line = f"two steps on sample {indices[0]} and its batch were skipped"
-                    say(logging.WARNING, f"{line}, so the pass goes on without them")
+            if self._by_files:
+                for taken in self._taken:
+                    taken.comes_again = taken.comes_again or self._retries(taken)
+                self._return([*filter(self._retries, self._planned)])
+                self._planned.clear()
+                return
+            for taken in self._pop(received=True):
+                (self._skipped if self._retries(taken) else self._taken).append(taken)
 
     def close(self) -> None:
         with self._lock:
@@ -215,6 +230,21 @@ class Supply:
         if self._tell:
             self._tell(numbers)
         return numbers
+
+    def _retries(self, taken: Taken) -> bool:
+        if not self._retried.issuperset(indices := taken.indices.tolist()):
+            self._retried.update(indices)
+            return True
+        what = f"file {indices[0]}" if self._by_files else f"sample {indices[0]} and its batch"
+        say(logging.WARNING, f"two steps on {what} were skipped, so the pass goes on without them")
+        return False
+
+    def _use_received(self) -> list[Taken]:
+        held = self._pop(received=True)
+        for taken in held:
+            if self._sampler:
+                (self._sampler.give_back if taken.comes_again else self._sampler.use)(taken.id)
+        return held
 
     def _pop(self, received: bool) -> list[Taken]:
         found = [each for each in self._taken if each.is_received() == received]

@@ -72,7 +72,7 @@ void LeasedRun::RestartHub(std::uint32_t region) {
       });
   for (Site& site : sites_) {
     if (site.region != region) continue;
-    site.stock.OnFate(1, site.updates);
+    site.stock.OnFate(1, site.updates, /*applied=*/true);
     Connect(site);
   }
 }
@@ -132,6 +132,7 @@ void LeasedRun::Tick() {
     report.set_nonce(hub.nonce);
     report.set_serial(++hub.reports);
     report.set_voting(true);
+    report.set_resting(hub.is_drained);
     report.set_bytes_per_s(1);
     report.set_regions(shape_.regions);
     if (hub.subleases->demand()) *report.mutable_demand() = *hub.subleases->demand();
@@ -193,8 +194,8 @@ void LeasedRun::Seal(std::uint32_t region) {
   data::Trained trained;
   for (const auto& [connection, place] : hub.roster->places()) {
     Site& site = *connections_.at(connection);
-    site.stock.OnFate(1, site.updates);
-    if (site.steps == 0) continue;
+    site.stock.OnFate(1, site.updates, /*applied=*/true);
+    if (site.steps == 0 || hub.is_drained) continue;
     const auto places = site.stock.OnSeal(++site.updates);
     for (const proto::Trained& each : places) data::Add(each, trained);
     hub.subleases->OnSettled(

@@ -52,6 +52,7 @@ class LeasedRun {
   void RestartHub(std::uint32_t region);
   void CutOff(std::uint32_t region, bool is_cut) { hubs_[region].is_cut = is_cut; }
   void RefuseDeltasOf(std::uint32_t region) { hubs_[region].is_refused = true; }
+  void Drain(std::uint32_t region, bool is_drained) { hubs_[region].is_drained = is_drained; }
   void Restore(std::uint64_t version);
   void Bar(const proto::DataBar& bar) { bars_.push_back(bar); }
 
@@ -78,6 +79,7 @@ class LeasedRun {
     std::uint64_t nonce = 0;
     bool is_cut = false;
     bool is_refused = false;
+    bool is_drained = false;
     bool granted = false;
     std::uint64_t reports = 0;
     RunView run;

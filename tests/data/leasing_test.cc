@@ -157,6 +157,26 @@ TEST(Leases, ARegionWhoseWorkIsAlwaysRefusedDoesNotKeepAPassFromEnding) {
   ExpectEach(run, 3000, 1);
 }
 
+TEST(Leases, ADrainedHubDoesNotKeepAPassFromEnding) {
+  LeasedRun run({});
+  AddSites(run, OneSet(3000));
+  run.RunFor(10);
+  run.Drain(0, true);
+  ASSERT_TRUE(run.Finish(150));
+  ExpectEach(run, 3000, 1);
+}
+
+TEST(Leases, ADrainOfTheWholeRunRepeatsNothing) {
+  LeasedRun run({});
+  AddSites(run, OneSet(3000));
+  for (const bool is_drained : {true, false}) {
+    run.RunFor(is_drained ? 10 : 150);
+    for (std::uint32_t region = 0; region < 3; ++region) run.Drain(region, is_drained);
+  }
+  ASSERT_TRUE(run.Finish(20));
+  ExpectEach(run, 3000, 1);
+}
+
 TEST(Leases, ARestoreReturnsWhatItUndoesButNotWhatIsBarred) {
   LeasedRun run({.period_s = 0.2});
   AddSites(run, OneSet(10'000));

@@ -2,6 +2,7 @@
 
 import itertools
 import logging
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from typing import Any
@@ -15,7 +16,7 @@ from headwater.events import say
 from headwater.pytorch.reseeding import picks_by_position, streams_in
 from headwater.pytorch.site import TorchSite
 from headwater.samplers import Stream
-from headwater.supply import Supply
+from headwater.supply import Supply, Taken
 
 # A site that stops in the middle of a file leaves all of it to be trained again.
 FEWEST_FILES = 32
@@ -46,13 +47,19 @@ class Feed:
         return self._read() if self._is_for_step else iter(self._original)
 
     @contextmanager
-    def for_step(self) -> Iterator[Supply]:
-        self._supply.on_skipped_step()  # No step has followed what the loop still has.
+    def for_step(self) -> Iterator[None]:
+        self._note_skip()
         self._is_for_step = self._has_begun = True
         try:
-            yield self._supply
+            yield
         finally:
             self._is_for_step = False
+
+    def receive(self, batches: int) -> None:
+        self._supply.receive(batches)
+
+    def _note_skip(self) -> None:
+        self._supply.on_skipped_step()  # No step has followed what the loop still has.
 
 
 class RowFeed(Feed):
@@ -61,7 +68,39 @@ class RowFeed(Feed):
 
 
 class FileFeed(Feed, IterableDataset[Any]):
-    pass
+    """Accelerate reads a batch ahead, so a row counts only once the loop has it."""
+
+    def __init__(
+        self,
+        original: Any,
+        supply: Supply,
+        read: Callable[[int], Iterable[object]],
+        size: int,
+        at_once: int,
+    ) -> None:
+        super().__init__(original, supply, self._rows)
+        self._size = size
+        self._received_at: int | None = None  # The site's steps then.
+        self._ended: list[Taken] = []
+        self._ahead: deque[tuple[object, list[Taken]]] = deque()  # With the files that each ends.
+        self._stream = Stream(supply, (0, 1), read, 1, at_once, self._ended.append)
+
+    def receive(self, batches: int) -> None:
+        self._received_at = self._supply.site._steps if batches else None
+        for _ in range(min(batches * self._size, len(self._ahead))):
+            for taken in self._ahead.popleft()[1]:
+                taken.receive()
+
+    def _note_skip(self) -> None:
+        if self._received_at == self._supply.site._steps:
+            super()._note_skip()
+
+    def _rows(self) -> Iterator[object]:
+        yield from [row for row, _ in self._ahead]  # The last epoch's loader had them ready.
+        for (row,) in self._stream:
+            self._ahead.append((row, self._ended.copy()))
+            self._ended.clear()
+            yield row
 
 
 class LeasedLoader:
@@ -95,10 +134,9 @@ class LeasedLoader:
         """Calls `read`, whose result begins with the list of one step's batches."""
         if not self._feed:
             return read(*given, **named)
-        with self._feed.for_step() as supply:
+        with self._feed.for_step():
             found = read(*given, **named)
-            if isinstance(self._feed, RowFeed):
-                supply.receive(len(found[0]))
+            self._feed.receive(len(found[0]))
             return found
 
     @property
@@ -183,8 +221,8 @@ class LeasedLoader:
             return itertools.chain.from_iterable(chunks)
 
         supply = Supply(self._site, data, 1, by_files=True, alone=True)
-        rows = Stream(supply, (0, 1), read, 1, at_once=max(workers, 1))
-        self._feed = FileFeed(stream, supply, lambda: itertools.chain.from_iterable(rows))
+        size = self._loader.batch_size * self._dispatched
+        self._feed = FileFeed(stream, supply, read, size, at_once=max(workers, 1))
         self._replace(self._loader, dataset=self._feed, num_workers=0)
 
     def _replace(self, holder: object, **attributes: object) -> None:

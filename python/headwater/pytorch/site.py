@@ -278,6 +278,8 @@ class TorchSite(Site):
             edits.readings.catch_up()
         edits.readings.use_earlier()
         self._finish_seal()
+        if tokens and has_trained:
+            self._before_plan()
         plan = Plan(*self._native.plan())
         # A first step that is sent alone would make a clamp that follows it look huge.
         if self._zeros.may_be_undone() or self._steps == 0:

@@ -165,6 +165,7 @@ Batch Mixture::Take(Stock& stock, double steps) {
     batch.supply = Supply::kDone;
   } else if (std::ranges::none_of(quotas, &Quota::gives)) {
     batch.supply = Supply::kEnding;
+    stock.OnEnding();
   }
   return batch;
 }

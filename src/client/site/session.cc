@@ -237,7 +237,7 @@ std::vector<Fates::News> Session::TakeNews() {
   std::vector<Fates::News> news = fates_.TakeNews();
   for (const Fates::News& each : news) {
     if (const auto* fate = std::get_if<Fate>(&each))
-      stock_.OnFate(fate->first_update, fate->last_update);
+      stock_.OnFate(fate->first_update, fate->last_update, fate->verdict == Verdict::kApplied);
   }
   return news;
 }

@@ -80,6 +80,7 @@ class Session {
   std::vector<Fates::News> TakeNews();
 
   Stock& stock() { return stock_; }
+  [[nodiscard]] const Stock& stock() const { return stock_; }
 
   // StepPlan::refused_update. After another rank's restart, the work that this rank has not handed
   // in lacks that rank's part, so it goes like refused work. It is larger for each reset.

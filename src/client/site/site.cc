@@ -31,6 +31,8 @@ using View = Exchange::View;
 // How long Leave waits when it is given no time of its own. A verdict takes two or three periods,
 // and the rest is slack for a new leader or a hub's restart.
 constexpr Duration kLeastPatience = std::chrono::minutes(1);
+// An update waits so long to name a file that has ended, which a stop would otherwise repeat.
+constexpr Duration kLongestSealDelay = std::chrono::seconds(5);
 constexpr double kPeriodsOfPatience = 10;
 constexpr double kLongestPatienceS = 365 * 86'400;
 // How long it waits for the hub to let it go, which a hub that lacks one of the ranks never does.
@@ -152,7 +154,7 @@ class TrainingSite final : public Site {
       // After long work alone, the site has much the same progress as its peers, whose model would
       // add it a second time. So that waits until it holds this work too.
       return StepPlan{.merge = Length() == 0 && weights_->can_merge(long_update_),
-                      .seal = view.session.wants_seal(),
+                      .seal = view.session.wants_seal() && !DelaysSeal(view),
                       .refused_update = view.session.reset_due()};
     });
   }
@@ -165,7 +167,10 @@ class TrainingSite final : public Site {
     const Duration took = stopwatch.started - std::exchange(stepped_at_, stopwatch.started);
     if (tokens > 0) exchange_->SetPace(pace_.Add(ToSeconds(took)));
     FinishSeal();
-    exchange_->WithStock([tokens](Stock& stock, double) { stock.OnStep(tokens > 0); });
+    exchange_->WithStock([&](Stock& stock, double) {
+      stock.OnStep(tokens > 0);
+      if (!stock.long_batches().AwaitsVerdicts()) awaited_none_at_ = stepped_at_;
+    });
     ++work_.steps;
     work_.empty_steps += tokens == 0 ? 1 : 0;
     work_.tokens += std::min(tokens, UINT64_MAX - work_.tokens);
@@ -294,6 +299,12 @@ class TrainingSite final : public Site {
     return exchange_->With([](const View& view) { return view.applied_version; });
   }
 
+  [[nodiscard]] bool DelaysSeal(const View& view) const {
+    const LongBatches& files = view.session.stock().long_batches();
+    return files.AwaitsVerdicts() &&
+           (files.IsLastWork() || Clock::now() - awaited_none_at_ < kLongestSealDelay);
+  }
+
   [[nodiscard]] double TrainedSteps() const {
     return static_cast<double>(work_.steps - work_.empty_steps);
   }
@@ -353,8 +364,10 @@ class TrainingSite final : public Site {
     exchange_->WithStock([](Stock& stock, double) { stock.CloseAll(); });
     exchange_->AnnounceLeaving();
     HW_TRY(WaitUntil([&] {
-      const auto [reset_due, called] = exchange_->With([](const View& view) {
-        return std::pair(view.session.reset_due() != 0, view.session.called());
+      const bool may_delay = Clock::now() - began < Patience(within) / 4;
+      const auto [reset_due, called] = exchange_->With([&](const View& view) {
+        const bool delays = may_delay && DelaysSeal(view);
+        return std::pair(view.session.reset_due() != 0, view.session.called() && !delays);
       });
       if (reset_due) DropWork();
       if (work_.tokens > 0 && called) Seal(/*overlap=*/false);
@@ -415,6 +428,7 @@ class TrainingSite final : public Site {
 
   Instant joined_at_;
   Instant stepped_at_;
+  Instant awaited_none_at_ = Clock::now();  // As in LongBatches::AwaitsVerdicts.
   Pace pace_;
   std::atomic<Duration::rep> inside_ = 0;
 };

@@ -27,6 +27,14 @@ class SiteSampler final : public Sampler {
     return exchange_.WithStock([batch](Stock& stock, double) { return stock.Use(batch); });
   }
 
+  void Begin(std::uint64_t batch) override {
+    exchange_.WithStock([batch](Stock& stock, double) { stock.Begin(batch); });
+  }
+
+  void PassOver(std::uint64_t batch) override {
+    exchange_.WithStock([batch](Stock& stock, double) { stock.PassOver(batch); });
+  }
+
   void GiveBack(std::uint64_t batch) override {
     exchange_.WithStock([batch](Stock& stock, double) { stock.GiveBack(batch); });
   }

@@ -16,6 +16,10 @@ constexpr std::uint64_t kMostPassedOver = std::uint64_t{1} << 20;
 // In a cut no update gets a fate. Older ones are then kept with the next, so claims stay cheap.
 constexpr std::size_t kMostUpdates = 64;
 
+data::Ranges InPasses(const data::Spans& places) {
+  return data::Ranges(places).Within(data::Span{0, data::kOutside});
+}
+
 }  // namespace
 
 void Stock::Set::Sort() {
@@ -46,7 +50,7 @@ void Stock::CloseAll() {
   for (auto& [key, set] : sets_) {
     while (set.openings > 0) Close(key);
   }
-  batches_.clear();
+  for (const auto& [id, batch] : std::exchange(batches_, {})) long_.Forget(id);
   step_ = {};
 }
 
@@ -90,7 +94,7 @@ void Stock::Draw(std::uint64_t key, std::uint32_t number, std::uint64_t count, B
   }
   hurries_ |= 2 * unused(key) < set.claimed_unused;
   if (drawn == 0) {
-    set.barred.Add(data::Ranges(places).Within(data::Span{0, data::kOutside}));
+    set.barred.Add(InPasses(places));
     return;
   }
   if (batch.id == 0) batch.id = ++last_batch_;
@@ -107,33 +111,51 @@ Status Stock::Use(std::uint64_t batch) {
                              "goes into one step",
                              batch)};
   }
-  data::Add(drawn.mapped().places, step_.places);
+  if (!long_.End(batch, drawn.mapped().places)) data::Add(drawn.mapped().places, step_.places);
   step_.samples += drawn.mapped().samples;
   return {};
 }
 
+void Stock::Begin(std::uint64_t batch) {
+  if (has_batch(batch)) long_.Begin(batch);
+}
+
+void Stock::PassOver(std::uint64_t batch) {
+  const auto drawn = batches_.extract(batch);
+  if (!drawn) return;
+  long_.Forget(batch);
+  for (const auto& [key, spans] : drawn.mapped().places) sets_.at(key).barred.Add(InPasses(spans));
+  hurries_ = true;
+}
+
 void Stock::GiveBack(std::uint64_t batch) {
+  long_.Forget(batch);  // Also after Use, if its last step is then skipped.
   const auto drawn = batches_.extract(batch);
   if (!drawn) return;
   for (const auto& [key, spans] : drawn.mapped().places) {
     Set& set = sets_.at(key);
     if (set.openings == 0) continue;
-    const data::Ranges places = data::Ranges(spans).Within(data::Span{0, data::kOutside});
+    const data::Ranges places = InPasses(spans);
     set.unused.insert(set.unused.begin(), places.begin(), places.end());
     set.Sort();
   }
 }
 
 void Stock::OnStep(bool has_tokens) {
+  long_.OnStep(has_tokens);
   const Drawn step = std::exchange(step_, {});
   if (!has_tokens || step.samples == 0) return;
   step_samples_ = step.samples;
   data::Add(step.places, work_);
 }
 
-void Stock::OnWorkDropped() { work_.clear(); }
+void Stock::OnWorkDropped() {
+  work_.clear();
+  long_.OnWorkDropped();
+}
 
 google::protobuf::RepeatedPtrField<proto::Trained> Stock::OnSeal(std::uint64_t update) {
+  data::Add(long_.OnSeal(update), work_);
   if (work_.empty()) return {};
   if (updates_.size() == kMostUpdates) {
     const auto oldest = updates_.extract(updates_.begin());
@@ -142,8 +164,9 @@ google::protobuf::RepeatedPtrField<proto::Trained> Stock::OnSeal(std::uint64_t u
   return data::Encode(updates_[update] = std::exchange(work_, {}));
 }
 
-void Stock::OnFate(std::uint64_t first_update, std::uint64_t last_update) {
+void Stock::OnFate(std::uint64_t first_update, std::uint64_t last_update, bool applied) {
   if (first_update > last_update) return;
+  long_.OnFate({first_update, last_update + 1}, applied);
   updates_.erase(updates_.lower_bound(first_update), updates_.upper_bound(last_update));
 }
 
@@ -179,6 +202,7 @@ std::optional<proto::DataClaim> Stock::Claim() {
   if (sets_.empty() || !connected_) return std::nullopt;
   data::Trained used = work_;
   data::Add(step_.places, used);
+  long_.AddEnded(used);
   for (const auto& [update, places] : updates_) data::Add(places, used);
   for (const auto& [id, batch] : batches_) data::Add(batch.places, used);
   proto::DataClaim claim;

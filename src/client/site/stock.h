@@ -7,6 +7,7 @@
 #include <optional>
 #include <utility>
 
+#include "client/site/long_batches.h"
 #include "data/trained.h"
 #include "headwater/data.h"
 #include "proto/data.pb.h"
@@ -46,15 +47,19 @@ class Stock {
   void Draw(std::uint64_t key, std::uint32_t number, std::uint64_t count, Batch& batch,
             bool fills = false);
   Status Use(std::uint64_t batch);
+  void Begin(std::uint64_t batch);
+  void PassOver(std::uint64_t batch);
   void GiveBack(std::uint64_t batch);
   [[nodiscard]] bool has_batch(std::uint64_t batch) const { return batches_.contains(batch); }
 
   // A step has ended. If it had no tokens, its batches are in no work.
   void OnStep(bool has_tokens);
   void OnWorkDropped();
+  void OnEnding() { long_.OnEnding(); }
+  [[nodiscard]] const LongBatches& long_batches() const { return long_; }
   [[nodiscard]] google::protobuf::RepeatedPtrField<proto::Trained> OnSeal(std::uint64_t update);
   // The hub knows whether they were applied, or must be handed out again.
-  void OnFate(std::uint64_t first_update, std::uint64_t last_update);
+  void OnFate(std::uint64_t first_update, std::uint64_t last_update, bool applied);
 
   void OnConnected(bool connected);
   void OnAllotment(const proto::DataAllotment& allotment);
@@ -95,6 +100,7 @@ class Stock {
 
   std::uint64_t last_batch_ = 0;
   std::map<std::uint64_t, Drawn> batches_;
+  LongBatches long_;
   Drawn step_;
   std::uint64_t step_samples_ = 0;  // Of the last step that had any.
   data::Trained work_;

@@ -81,6 +81,10 @@ bool Lessor::Answers(RegionId region) const {
 
 std::map<std::uint32_t, std::vector<Lessor::Ask>> Lessor::Listen(Draft& draft, Instant now) {
   std::map<std::uint32_t, std::vector<Ask>> asks;
+  // A drained hub's sites train on, but their work waits. If others can do it, it counts as silent.
+  const bool some_train = std::ranges::any_of(roster_.live_regions(), [this](RegionId region) {
+    return !roster_.report(region).resting() && !roster_.report(region).demand().sets().empty();
+  });
   for (const RegionId region : roster_.live_regions()) {
     const proto::DataDemand& demand = roster_.report(region).demand();
     for (const proto::DataSet& spec : demand.new_sets()) {
@@ -89,7 +93,7 @@ std::map<std::uint32_t, std::vector<Lessor::Ask>> Lessor::Listen(Draft& draft, I
     for (const proto::DataBar& bar : demand.bars()) {
       if (draft.positions.Bar(bar)) *draft.entry.add_bars() = bar;
     }
-    if (!Answers(region)) continue;
+    if (!Answers(region) || (some_train && roster_.report(region).resting())) continue;
     answered_at_[region] = now;
     for (const proto::DataDemand::Set& set : demand.sets()) {
       if (set.set() < draft.positions.sets().size() && set.unused_size() == data::kTiers) {

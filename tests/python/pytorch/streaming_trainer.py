@@ -4,6 +4,7 @@ import sys
 
 import datasets
 import torch
+from headwater import Data
 from headwater.huggingface import HeadwaterCallback
 from transformers import Trainer, TrainingArguments
 
@@ -29,3 +30,11 @@ for end, workers in [(40, 0), (80, 2)]:
     callbacks = [HeadwaterCallback(name=f"until-{end}")]
     Trainer(Noting(1, 256), options, None, stream.shuffle(seed=1), callbacks=callbacks).train()
 assert sorted(seen) == [*range(FILES * ROWS)], seen
+
+# A Trainer stops when Accelerate has read a file's last rows, but no step has trained them.
+seen.clear()
+for end in (1, 81):
+    options = TrainingArguments(sys.argv[1], max_steps=end, **usual)
+    callbacks = [HeadwaterCallback(name=f"again-{end}", start_step=80, data=Data("again", FILES))]
+    Trainer(Noting(1, 256), options, None, stream, callbacks=callbacks).train()
+assert sorted(seen[5:]) == [*range(FILES * ROWS)], seen
