@@ -182,6 +182,27 @@ TEST(Agreement, VotesWaitForThePayloadWhichTheLeaderMayLack) {
   EXPECT_EQ(cluster[1].pinned(), nullptr);
 }
 
+TEST(Agreement, APayloadThatComesAfterALaterPromiseGetsNoVote) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  cluster.hub(1).lacks = cluster.hub(2).lacks = {7};
+  cluster.Propose(0, 7);
+  cluster.Run(0.5);
+  cluster.Stop(0);
+  bool has_promised = false;
+  cluster.loses = [&](RegionId from, RegionId, const Message& message) {
+    has_promised |= from == 2 && message.has_promise();
+    return message.has_promise();
+  };
+  cluster.Run(10);
+  ASSERT_TRUE(has_promised);
+  cluster.hub(2).lacks.clear();
+  cluster.Run(1);
+  proto::AcceptorRecord record;
+  ASSERT_TRUE(record.ParseFromString(cluster.hub(2).disk.acceptor));
+  EXPECT_NE(ScriptedCluster::NameOf(record.accepted().manifest()), 7);
+}
+
 TEST(Agreement, ANewLeaderFinishesWhatTheOldOneChoseInSecret) {
   ScriptedCluster cluster(3, 3);
   cluster.Boot();

@@ -478,6 +478,23 @@ TEST(Recovery, AHubWithSparesTakesAWordInEveryRound) {
   }
 }
 
+TEST(Recovery, ASpareNamesNoTenureThatItsRestartWouldForget) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  std::uint64_t named = 0;
+  cluster.loses = [&](RegionId from, RegionId, const Message& message) {
+    if (from != 1 || message.tenures().empty()) return false;
+    named = message.tenures(1);
+    proto::AcceptorRecord record;
+    EXPECT_TRUE(record.ParseFromString(cluster.hub(1).trusted_record));
+    EXPECT_EQ(record.tenure(), named);
+    return false;
+  };
+  cluster.Start(1, DiskTrust::kNone, 1);
+  cluster.Run(5);
+  EXPECT_GT(named, 0);
+}
+
 TEST(Recovery, EmptyDisksNeverStartANewRun) {
   ScriptedCluster cluster(3, 3);
   ChooseWithoutTheThird(cluster);

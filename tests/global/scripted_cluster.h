@@ -30,7 +30,8 @@ class ScriptedCluster {
       Note("fsyncs its ledger");
       Wait(3);
     }
-    void SaveAcceptor(const std::string& record, bool /*recovered*/) override {
+    void SaveAcceptor(const std::string& record, bool recovered) override {
+      if (recovered) trusted_record = record;
       disk.acceptor = record;
       if (loses_base_in_a_write) holds_base = false;
       Note("fsyncs its record");
@@ -61,6 +62,7 @@ class ScriptedCluster {
     std::vector<std::uint64_t> rotten;     // The entries that the next scrub finds.
     std::vector<std::string> regained;     // And those that it can read again.
     LedgerEntries mended;
+    std::string trusted_record;  // The last one that even a new disk would give back.
     Duration fsync{};  // How long one takes. The hub does nothing else meanwhile.
     Instant busy_until;
     bool holds_base = true;
