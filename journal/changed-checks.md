@@ -249,7 +249,7 @@ The same reader read these, and ran none of them.
 
 ## After 0ee2d06
 
-A reader who wrote none of them read the changes to tests/, spec/, scenarios/, bench/ and the lab's checks, up to 68518f8. No test's time limit or seed number was changed to make it pass.
+A reader who wrote none of them read the changes to tests/, spec/, scenarios/, bench/ and the lab's checks, up to 4d87862. No test's time limit or seed number was changed to make it pass.
 
 ### Weaker, and strict again
 
@@ -265,7 +265,7 @@ A reader who wrote none of them read the changes to tests/, spec/, scenarios/, b
 | `test_a_restarted_hub_that_is_behind_takes_back_none_of_a_sites_counts` allows one reset for each refused update | It was changed after it failed on a starved host. The manual does say that a refusal gives a site the run's buffers, so the old test asked too much. The new one accepted any values, and now requires an earlier snapshot. The first refusal must be for staleness, as it was in that failure's log |
 | `Joining.ASiteJoinsWholeWhileRoundsGoOn` has a range in place of a value | The round of the join isn't known. `Training.ASiteThatJoinsBeforeALeaversVersionIsAdoptedGetsTheLeaversBuffers` is exact |
 | The test of a herd checks only the oldest connection | The first form checked all of them, but could not fail. The oldest is the one that was pushed out |
-| New faults and messages give the simulator's seeds other draws | One mutant that a single seed caught is now caught by a unit test alone. Only two of the mutants in `tests/sim/mutants.toml` were run again in this reading, so others may have been lost the same way |
+| New faults and messages give the simulator's seeds other draws | One mutant that a single seed caught is now caught by a unit test alone. [The others](#the-simulators-mutants) were run again |
 
 ### As strict
 
@@ -308,3 +308,17 @@ Each fault went in alone, behind a switch in one build. The tests of its own par
 The product passed every new test. One fault is still unnoticed: `Rounds::HandOn` without its check for two updates of one site. The check of their rounds seems to cover the same cases.
 
 No new test was found that can't fail. The new sleeps pace a workload, and none waits for a result.
+
+### The simulator's mutants
+
+75 of the 85 were run, on the seeds of the suite. Seven others are judged by a test program, and three change a header. The lab's mutants were not run.
+The simulator caught 71, but six of those only after seed 1,400 or by a single seed of 1,000. It is not known which of the other four it caught before this round.
+
+| Mutant | The simulator | Now |
+|---|---|---|
+| `vote-against-a-promise` | Misses it in the suite's 3,000 seeds. Seed 3956 catches it, and only as a lack of progress | A new unit test catches it |
+| `tenure-is-lost-with-the-process` | Didn't catch it in several minutes | A new unit test catches it |
+| `vote-before-the-tenure-is-known` | Likewise | A unit test already caught it |
+| `a-head-hands-in-work-under-another-incarnation-than-it-promised` | Likewise | Open: no test is known to catch it |
+
+The search for the last one found [a seed that the sound build fails](bugs/replaced-head-begins-a-shift.md).

@@ -224,6 +224,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Fetching kept versions put a thin hub behind again and again](repairs-put-a-thin-hub-behind.md)
 - [Repeating a `restore` let go of the version that undid it](repeated-restore-loses-undo.md)
 - [A buffer that the loop replaced was sent stale, or crashed the step](replaced-buffer-is-not-followed.md)
+- [A replaced head that is cut off begins a new shift from its old version (open)](replaced-head-begins-a-shift.md)
 - [A site whose optimizer had replaced its masters sent only zeros](replaced-masters.md)
 - [A checkpoint's momentum wasn't checked if it was replayed](replayed-momentum-is-unchecked.md)
 - [A replica of `DataParallel` ran the original model](replica-runs-the-original.md)

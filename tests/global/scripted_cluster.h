@@ -63,7 +63,7 @@ class ScriptedCluster {
     std::vector<std::string> regained;     // And those that it can read again.
     LedgerEntries mended;
     std::string trusted_record;  // The last one that even a new disk would give back.
-    Duration fsync{};  // How long one takes. The hub does nothing else meanwhile.
+    Duration fsync{};            // How long one takes. The hub does nothing else meanwhile.
     Instant busy_until;
     bool holds_base = true;
     bool loses_base_in_a_write = false;
