@@ -86,6 +86,9 @@ With fsyncs of 1 s, a head now gives way after 42 s. With a period of 1 s, all o
 Its one run with these changes gave 0.41, and 0.34 in the worst region, with no broken promise. That run was starved: on four cores, the sites were busy for only 0.69 of the time.
 Of the steps that they did take, 0.50 to 0.67 counted. Nearly all of the rest had a receipt, and ended `refused_closed`.
 
+A later run with busy sites (0.995), at f775a9e, gave 0.54, and 0.47 in the worst region. So starvation explains little of the miss.
+Beside it, work counted again after 10.9 s for a lost worker, 10.6 s for a head and 19.5 s for the leader's head. That last spare spent 11 s in recovery, fetching the ledger and the newest version.
+
 Takeovers are no longer the cause. A hub served again 2 to 6 s after the loss of a worker. Two other things are:
 
 - **Each fault makes the leader cut the version again,** since the lost hub owns shards of it. With fewer owners a version takes about as long as the time between two faults.
