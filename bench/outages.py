@@ -7,7 +7,12 @@ from collections.abc import Iterable, Sequence
 from headwater_lab.checks.progress import SPIKE
 from measuring import ROOT, Bench, Document, Run, main
 
-JOB = [sys.executable, str(ROOT / "bench/client/falling_loss.py")]
+JOB = [
+    "env",
+    f"PYTHONPATH={ROOT}/python",
+    f"{ROOT}/.venv/bin/python",
+    str(ROOT / "bench/client/falling_loss.py"),
+]
 REGIONS = ("north", "south", "east")
 # From here on the loss halves every 45 steps.
 FAULT_AT_S = 6.8
