@@ -321,4 +321,5 @@ The simulator caught 71, but six of those only after seed 1,400 or by a single s
 | `vote-before-the-tenure-is-known` | Likewise | A unit test already caught it |
 | `a-head-hands-in-work-under-another-incarnation-than-it-promised` | Likewise | Open: no test is known to catch it |
 
-The search for the last one found [a seed that the sound build fails](bugs/replaced-head-begins-a-shift.md).
+The search for the last one found two seeds of `--kind sites --spares` that the sound build fails: [3444](bugs/replaced-head-begins-a-shift.md) and [697](bugs/ranks-hear-two-refusals.md).
+Of its seeds 101 to 700, only 697 fails. Seeds 101 to 400 of `--kind data --spares` pass.

@@ -199,6 +199,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A site's ranks deadlocked after a restart](ranks-deadlock-after-restart.md)
 - [An update was applied whose ranks held different steps](ranks-fold-different-steps.md)
 - [A site's ranks heard different fates](ranks-hear-different-fates.md)
+- [A site's ranks can hear two different refusals of one update (open)](ranks-hear-two-refusals.md)
 - [A DDP site kept a buffer's NaN, and its updates were refused](ranks-keep-a-buffers-nan.md)
 - [A Trainer of several ranks counted its first rank's tokens for all](ranks-tokens-are-miscounted.md)
 - [A read error that passed made a hub overwrite its sound files](read-error-wipes-disk.md)
