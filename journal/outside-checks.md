@@ -14,6 +14,37 @@ It was done three times: for release 0.1.0, again with stripes, spares and the o
 | Mark a buffer as well as a parameter | Undoing momentum and allowing for the codec | Buffers cross the WAN exactly, so default settings get a tight check. The lossy codec itself is left to the lab |
 | Learn reachability from UDP probes | A list of the faults | Any tool can then cause the faults |
 
+## The check of shifts, spares and snapshots
+
+This check used the load and the checker of [release 0.3.0](#the-check-of-release-030), on three hubs of up to 5 stripes and 2 spares.
+
+**Faults.** Machines were killed, paused, stopped, cut off, and brought back with old or empty disks. That happened to one machine, to several of a hub at once, and in several regions at once.
+In one fault, a region lost a disk with versions that only it and a cut-off region knew, and then met the third region.
+Sixteen runs went on from a ledger of 3,020 entries, so that empty heads took snapshots. Release 0.2.0 had made that ledger for all but two of them.
+
+The 31 runs had 224 faults of hubs, with 63 old disks and 50 empty ones. The last six ran at 9aa4638, and had no alarm.
+
+| Promise | Result |
+|---|---|
+| No version is lost or changed, and each holds the work that receipts and the ledger name | Held in every run |
+| A planned stop of a machine costs no delta | Held in 53 stops. The steps made meanwhile are late, and one such delta counted for 0.38 |
+| With a spare, a region's work counts within 15 s of a machine's loss | Held for 11 of 15 losses. The others weren't judged, as they had no spare or other faults |
+| Old entries, verdicts and `members --since` stay the same | 1,339 answers had no error. Hubs declined 144 questions, or were down |
+
+| Alarm | Cause |
+|---|---|
+| `verify` called a hub damaged | [A bug](bugs/verify-stops-at-a-missing-chapter.md) |
+| A gap of 24 s between versions | Eight clusters shared four cores just then. The same seed held with more room |
+| A run waited for `vouch` | The load rebooted a replica while an emptied one still fetched, at 2.5 Mbit/s. The manual says that this needs an operator. The load now waits, and the seed held |
+| Four runs' buffers had snapshots of old work | The checker had the earlier rule, which left those out |
+| A site held a recent step at its region's share | The checker's mistake: the site had long work in a drain, and so merged no model |
+
+**By hand.** Exports of 12M values gave the right bytes while a machine was killed, paused or stopped. An export that was killed, or whose file couldn't grow, left the earlier one whole.
+An upgrade after takeovers, `restripe` after takeovers, `ledger --follow` across them, and a region added to an old run all worked.
+This found [an export of an old version by `verify`](bugs/verify-stops-at-a-missing-chapter.md), and [two unsafe orders of stopping machines](bugs/handovers-at-a-planned-stop.md).
+
+**Not shown.** The disks were in memory, so this says nothing of `fsync`, power cuts, or slow and full disks. No run had over three replicas or over three chapters.
+
 ## The check of P9
 
 **The promises.** A version has each sample of a pass at most once, apart from recorded repeats. A done pass has every sample that isn't barred.
