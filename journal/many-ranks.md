@@ -65,3 +65,12 @@ Two real joins made 31 copies either way, and the later one took 23 s in place o
 
 Still open: each rank sends the whole list of tensors, which is 60 GB for one start. And the head remembers 4,096 ranks that have left, so after a larger
 loss of connections the others learn their last updates' fates from the ledger, later.
+
+## With more cores
+
+One later run had all 32 cores, beside other work, and overlapping rounds. Both sizes settled with no site removed, and both miss the goal of 0.16 s.
+
+| Sites x ranks | Until all train, s | A later join, s | Round, s | The head's thread, s a round | Its sockets, s a round |
+|---|---|---|---|---|---|
+| 12 x 128 | 4.3 | 0.8 | 0.79 | 0.188 | 1.45 |
+| 16 x 256 | 36.5 | 12.1 | 1.04 | 0.583 | 4.99 |

@@ -7,4 +7,7 @@ Ranks 1 and 2 still offer their parts of that step, and are told `refused_update
 
 **What it costs.** P2 promises all ranks the same fate and reason. Every rank does learn that the work is lost, and with that one check switched off the seed passes all others.
 
-**Cause.** Not traced. Rank 0 gets its verdict before the site has joined again, and `Session::OnPeers` doesn't make the others drop their parts. It is not known whether release 0.2.0 has this bug.
+**Cause.** Ranks name an update by their last reset and the steps since. Rank 0 had restarted just before the hub was lost, so it counted from zero again, and the others had not yet reset.
+Its first update so had the name of rank 2's old one, which the lost hub had taken. `Session::OnPeers` took the two for one update, and rank 0 gave its part up.
+
+**Not tried.** The name could include the site's crew, which changes when a rank restarts. It is not known whether release 0.2.0 has this bug.
