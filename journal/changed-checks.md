@@ -323,3 +323,7 @@ The simulator caught 71, but six of those only after seed 1,400 or by a single s
 
 The search for the last one found two seeds of `--kind sites --spares` that the sound build fails: [3444](bugs/replaced-head-begins-a-shift.md) and [697](bugs/ranks-hear-two-refusals.md).
 Of its seeds 101 to 700, only 697 fails. Seeds 101 to 400 of `--kind data --spares` pass.
+
+## The outside checker of release 0.3.0
+
+A second reader found two of its changes too broad. Any overlap with a fault in several regions excuses a whole gap between versions. And a gap of 4 s between a site's updates counts as long work, where the product asks for 45 steps.

@@ -24,6 +24,7 @@ EXACT, LOSSY = 0.001, 0.01
 FLOAT_ERROR = 2e-6
 # Deltas of one region within so many versions have about the same noise.
 NEAR_VERSIONS = 3
+FARTHEST_VERSIONS = 24
 # The scatter of a few marks may be this much less than their variance.
 SCATTER_MARGIN = 2
 LEAST_MARKS = 3
@@ -69,12 +70,12 @@ class Expectation:
             self._of_update[id(update)] = (*self.weights.bounds(update), variance)
         return self._of_update[id(update)]
 
-    def _scatter_near(self, update: Update) -> float:
+    def _scatter_near(self, update: Update, reach: int = NEAR_VERSIONS) -> float:
         """The codec states its noise for a full frame. Marks that have one to themselves get more
         bits, and how many shows in their scatter. A wrong factor on a delta adds none. The update's
         own marks are left out, or losing it would pass for noise."""
         version = self._record.applied_in(update.delta) or update.steps[-1]["version"] + 1
-        near = range(version - NEAR_VERSIONS, version + NEAR_VERSIONS + 1)
+        near = range(version - reach, version + reach + 1)
         own, of_all = [], []
         for region, delta in (pair for each in near for pair in self._cells.deltas[each]):
             is_own = delta == update.delta
@@ -82,7 +83,10 @@ class Expectation:
             if scatter is not None:
                 of_all.append(scatter)
                 own += [scatter] if region == update.site.region.index else []
-        return max([*own, statistics.median_high(of_all)]) if of_all else math.inf
+        if of_all:
+            return max([*own, statistics.median_high(of_all)])
+        # Quick versions may all have too few marks for a scatter.
+        return self._scatter_near(update, 2 * reach) if reach < FARTHEST_VERSIONS else math.inf
 
     def _scatter_of(self, delta: str, without: Update | None = None) -> float | None:
         """Over the square of its largest mark."""
