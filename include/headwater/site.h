@@ -195,9 +195,11 @@ class Site {
   // those of the first site that had it. Unsaved ones that this site lacks are left out.
   [[nodiscard]] virtual Fingerprints constants() const = 0;
 
-  // The newest version seen. It never goes back. These three may be called from any thread.
+  // The newest version seen. It never goes back. These four may be called from any thread.
   [[nodiscard]] virtual Version version() const = 0;
   [[nodiscard]] virtual Progress progress() const = 0;
+  // Whether the run has only its first weights, as far as this site has been told.
+  [[nodiscard]] virtual bool run_is_new() const = 0;
   // The share of the time since Join that the training thread spent outside this library.
   [[nodiscard]] virtual double busy_share() const = 0;
 

@@ -10,5 +10,5 @@
 
 **Tests.** `ModelFeed.ASiteWithTheFirstWeightsIsNotToldThatARunWhichHasBegunIsNew`, and `test_a_restart_without_state_may_load_right_after_the_runs_first_version`.
 
-**Still open, for a moment.** That test failed once more. By the code, `leave` returns at the verdict on version 1, and a site that joins before its region has adopted that version is still told that the run is new.
-It gets an error, and loses nothing. The test now waits until the first site has seen a version, so it has more rounds, and the unit test is the main guard.
+**A second cause.** The latter test failed once more. By the code, `leave` returns at the verdict on version 1, and a site that joined before its region had adopted that version still saw version 0.
+A hub's welcome now says whether it knows of a later version. We first made the test wait, and a second reader turned that down.

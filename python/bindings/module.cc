@@ -262,6 +262,7 @@ void BindState(nb::class_<PythonSite>& site) {
     return std::tuple(version.number, version.digest.Hex());
   });
   site.def("constants", [](PythonSite& self) { return self.site()->constants(); });
+  site.def("run_is_new", [](PythonSite& self) { return self.site()->run_is_new(); });
   site.def("progress", [](PythonSite& self) {
     const Progress progress = self.site()->progress();
     return std::tuple(progress.steps, progress.tokens, std::string(NameOf(progress.unit)),

@@ -51,6 +51,7 @@ class FakeSite : public Site {
   [[nodiscard]] Fingerprints constants() const override { return {}; }
   [[nodiscard]] Version version() const override { return version_; }
   [[nodiscard]] Progress progress() const override { return {.steps = 100}; }
+  [[nodiscard]] bool run_is_new() const override { return false; }
   [[nodiscard]] double busy_share() const override { return 1; }
 
  private:

@@ -14,6 +14,16 @@ TEST(Wire, AReaderIsHandedOn) {
   EXPECT_TRUE(Eventually([&] { return hub.readers == 1; }));
 }
 
+TEST(Wire, ASiteLearnsThatTheRunHasBegunBeforeItsRegionAdoptsThatVersion) {
+  TestHub hub;
+  hub.Begin(0);
+  ScriptedSite first(hub);
+  EXPECT_FALSE(first.Greet("first", 1).run_has_begun());
+  hub->SetRun({.has_leader = true, .newest = 1});
+  ScriptedSite second(hub);
+  EXPECT_TRUE(second.Greet("second", 2).run_has_begun());
+}
+
 TEST(Wire, AResentUpdateCountsOnceAndAHalfSentOneNotAtAll) {
   TestHub hub;
   hub.Begin(0);

@@ -107,7 +107,7 @@ class TorchSite(Site):
             fill_copies(ranks, self._holdings)
             self._memory.hold()
             self.first_step = ranks.most(self.progress.steps)
-            self._run_is_new = ranks.most(self.version.number) == 0
+            self._run_is_new = ranks.most(int(not self._native.run_is_new())) == 0
             cleanup.callback(UnevenInputs(inventory.model, ranks, self._on_level).close)
             self._decay = Decay(self._edits, optimizers.formulas.rounding)
             self._zeros = MaskedZeros(self._edits, self._holdings)

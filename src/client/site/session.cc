@@ -48,6 +48,7 @@ Status Session::OnWelcome(const proto::Welcome& welcome) {
   const bool lost = updates_ > welcome.last_taken() && fates_.unanswered(updates_);
   untaken_ = lost ? newest_offer_ : std::nullopt;
   connected_ = true;
+  run_has_begun_ = run_has_begun_ || welcome.run_has_begun();
   stock_.OnConnected(true);
   hub_nonce_ = welcome.hub_nonce();
   bits_ = welcome.bits();

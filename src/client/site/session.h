@@ -110,6 +110,9 @@ class Session {
   [[nodiscard]] std::uint32_t model_bits() const { return model_bits_; }
   [[nodiscard]] Version version() const { return newest_.value_or(Version{}); }
   [[nodiscard]] Progress progress() const;
+  [[nodiscard]] bool run_is_new() const {
+    return !run_has_begun_ && (!newest_ || newest_->number == 0);
+  }
   [[nodiscard]] Fingerprints constants() const;
   // Empty unless the hub has refused this site's model.
   [[nodiscard]] const proto::ModelSpec& runs_model() const { return runs_model_; }
@@ -128,6 +131,7 @@ class Session {
   proto::ModelSpec runs_model_;
 
   bool connected_ = false;
+  bool run_has_begun_ = false;
   std::uint64_t hub_nonce_ = 0;
   std::optional<std::uint64_t> crew_;
   bool must_reset_ = false;  // The crew has changed, or the run was restored.

@@ -277,6 +277,10 @@ class TrainingSite final : public Site {
     return exchange_->With([](const View& view) { return view.session.progress(); });
   }
 
+  [[nodiscard]] bool run_is_new() const override {
+    return exchange_->With([](const View& view) { return view.session.run_is_new(); });
+  }
+
   [[nodiscard]] double busy_share() const override {
     const double inside_s = ToSeconds(Duration(inside_.load()));
     return inside_s == 0 ? 1 : 1 - inside_s / ToSeconds(Clock::now() - joined_at_);

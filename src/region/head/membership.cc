@@ -221,6 +221,7 @@ void Membership::Welcome(ConnectionId connection, const Applicant& hello) {
   welcome.set_silence_s(ToSeconds(silence_));
   // A rank that missed its first Welcome may still hold updates that were meant for an earlier hub.
   welcome.set_remembers(mail_.book().has_offered(hello.session));
+  welcome.set_run_has_begun(run_has_begun_);
   welcome.set_last_taken(mail_.book().last_taken(hello.session));
   driver_.Send(connection, std::move(message));
   if (drained_) SendDrained(connection);

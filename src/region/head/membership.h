@@ -54,6 +54,8 @@ class Membership {
   void OnRunLayout(const std::shared_ptr<const Layout>& layout);
   void SetDrained(bool drained);
   void SetAdrift(bool adrift);
+  // As in proto::Welcome.
+  void SetRunHasBegun(bool has_begun) { run_has_begun_ = has_begun; }
   // For good.
   void Refuse(SiteId site, const std::string& reason);
   void Remove(SiteId site, const std::string& state, const std::string& reason);
@@ -114,6 +116,7 @@ class Membership {
   bool review_due_ = false;
   bool drained_ = false;
   bool adrift_ = false;
+  bool run_has_begun_ = false;
   std::optional<Instant> returns_due_at_;
   std::optional<Duration> quickest_step_;
   std::optional<Donation> donation_;

@@ -61,6 +61,7 @@ Instant Region::Advance(Instant now) {
 }
 
 void Region::SetRun(const RunView& run, Instant now) {
+  membership_.SetRunHasBegun(run.newest > 0);
   const RunView last = std::exchange(run_, run);
   if (run.books != last.books) {
     mail_.SetBooks(*run.books);

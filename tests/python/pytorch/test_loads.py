@@ -602,8 +602,7 @@ def test_a_mask_that_begins_after_joining_comes_near_zero_in_the_export(tmp_path
 
 def test_a_restart_without_state_may_load_right_after_the_runs_first_version(run):
     first = Climber(run)
-    # A verdict comes a moment before the region has its version.
-    step_until(lambda: first.site.version.number > 0, lambda: first.climb(1))
+    first.climb(2)
     first.site.leave(120)
     loop = Climber(run)
     announce(loop.model, first_weights() - 1)
