@@ -1,10 +1,12 @@
 #include "agreement/acceptor.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <deque>
 
 #include "base/check.h"
 #include "base/convert.h"
+#include "base/digest.h"
 #include "base/try.h"
 
 namespace headwater::paxos {
@@ -22,12 +24,16 @@ Acceptor::Acceptor(const AgreementConfig& config, const JournalContents& content
 }
 
 void Acceptor::Load(const JournalContents& contents) {
-  HW_CHECK(ledger_.Resume(contents).ok());
+  if (const Status resumed = ledger_.Resume(contents); !resumed.ok()) {
+    fmt::print(stderr, "headwater: {}\n", resumed.error().message);
+    std::_Exit(EXIT_FAILURE);
+  }
   salvaged_ = contents.salvaged;
   if (contents.trust == DiskTrust::kNone || !record_.ParseFromString(contents.acceptor)) {
     record_.Clear();
     record_.set_blank(true);
   }
+  voted_ = ManifestOf(record_.accepted().manifest());
   // Entries that were only learned bind no promise, but they may have been shown.
   const std::uint64_t former_size = std::max(contents.fsynced_entries, record_.ledger_size());
   if (former_size > ledger_.size()) {
@@ -100,7 +106,7 @@ bool Acceptor::Superseded(VoterId voter_id, std::uint64_t epoch) const {
 }
 
 const proto::Proposal* Acceptor::open_vote() const {
-  const bool open = record_.accepted().manifest().index() == ledger_.size() + 1;
+  const bool open = voted_.index() == ledger_.size() + 1;
   return open ? &record_.accepted() : nullptr;
 }
 
@@ -114,10 +120,12 @@ std::vector<Report> Acceptor::Usable(std::vector<Report> reports) const {
     return Superseded(report.voter_id, report.epoch) || report.ledger_size > ledger_.size();
   });
   for (Report& report : reports) {
-    if (report.accepted.manifest().index() <= ledger_.size()) report.accepted.Clear();
+    const LedgerIndex index = ManifestOf(report.accepted.manifest()).index();
+    if (index != 0 && index <= ledger_.size()) report.accepted.Clear();
   }
   std::erase_if(reports, [&](const Report& report) {
-    return report.accepted.ballot() != 0 && !ledger_.Admits(report.accepted.manifest()).ok();
+    return report.accepted.ballot() != 0 &&
+           !ledger_.Admits(ManifestOf(report.accepted.manifest())).ok();
   });
   std::ranges::sort(reports, {}, [](const Report& report) {
     return std::pair(report.accepted.ballot(), report.voter_id);
@@ -135,10 +143,16 @@ void Acceptor::Promise(Ballot ballot) {
 }
 
 void Acceptor::Accept(const proto::Proposal& proposal) {
-  HW_CHECK(voter() && proposal.manifest().index() == ledger_.size() + 1);
+  HW_CHECK(voter());
   Promise(proposal.ballot());
   const proto::Proposal* vote = open_vote();
-  if (vote == nullptr || vote->ballot() != proposal.ballot()) *Edit().mutable_accepted() = proposal;
+  if (vote == nullptr || vote->ballot() != proposal.ballot()) SetVote(proposal);
+  HW_CHECK(open_vote() != nullptr);
+}
+
+void Acceptor::SetVote(const proto::Proposal& proposal) {
+  *Edit().mutable_accepted() = proposal;
+  voted_ = ManifestOf(proposal.manifest());
 }
 
 void Acceptor::Save() {
@@ -155,7 +169,10 @@ void Acceptor::SaveTenure(std::uint64_t tenure) {
 
 void Acceptor::Write(bool whole) {
   HW_CHECK(!mending());
-  if (open_vote() == nullptr) record_.clear_accepted();
+  if (open_vote() == nullptr) {
+    record_.clear_accepted();
+    voted_.Clear();
+  }
   record_.set_ledger_size(ledger_.size());
   *record_.mutable_ledger_head() = ToProto(ledger_.head());
   journal_.SaveAcceptor(record_.SerializeAsString(), whole);
@@ -171,29 +188,31 @@ Status Acceptor::SkipTo(const std::string& snapshot) {
 
 void Acceptor::Learn(const Manifests& manifests) {
   LedgerTip tip = ledger_.tip();
-  std::vector<const proto::Manifest*> fresh;
+  std::vector<proto::Manifest> fresh;
   std::vector<std::string> stored;
-  const auto follows = [&](const proto::Manifest& manifest) {
-    Result<LedgerTip> next = tip.After(manifest);
+  const auto follows = [&](proto::Manifest manifest, const std::string& bytes) {
+    if (manifest.index() != tip.size + 1) return false;
+    Result<LedgerTip> next = tip.After(manifest, DigestOf(AsBytes(bytes)));
+    if (!next.ok() && next.error().code == ErrorCode::kRefused) outdated_ = next.error().message;
     if (!next.ok()) return false;
     tip = *std::move(next);
-    fresh.push_back(&manifest);
-    stored.push_back(manifest.SerializeAsString());
+    fresh.push_back(std::move(manifest));
+    stored.push_back(bytes);
     return true;
   };
-  for (const proto::Manifest& manifest : manifests) {
-    if (manifest.index() > tip.size && !follows(manifest)) break;
+  for (const std::string& bytes : manifests) {
+    proto::Manifest manifest = ManifestOf(bytes);
+    if (manifest.index() > tip.size && !follows(std::move(manifest), bytes)) break;
   }
-  std::deque<proto::Manifest> own;
-  while (salvaged_.contains(tip.size + 1) &&
-         own.emplace_back().ParseFromString(salvaged_.at(tip.size + 1)) && follows(own.back())) {
+  for (const auto& [index, bytes] : salvaged_) {
+    if (index > tip.size && !follows(ManifestOf(bytes), bytes)) break;
   }
   salvaged_.erase(salvaged_.begin(), salvaged_.upper_bound(tip.size));
   if (fresh.empty()) return;
   journal_.AppendManifests(stored);
-  for (const proto::Manifest* manifest : fresh) {
-    ledger_.Append(*manifest);
-    host_.OnChosen(*manifest);
+  for (std::size_t at = 0; at < fresh.size(); ++at) {
+    ledger_.Append(fresh[at], stored[at]);
+    host_.OnChosen(fresh[at]);
   }
 }
 

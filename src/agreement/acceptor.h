@@ -12,7 +12,7 @@
 namespace headwater::paxos {
 
 using Message = proto::AgreementMessage;
-using Manifests = google::protobuf::RepeatedPtrField<proto::Manifest>;
+using Manifests = google::protobuf::RepeatedPtrField<std::string>;
 
 // What one replica said of itself in a promise or in recovery.
 struct Report {
@@ -69,6 +69,8 @@ class Acceptor {
 
   // The proposal accepted for the index after the ledger's head, if there is one.
   [[nodiscard]] const proto::Proposal* open_vote() const;
+  // The manifest of its last vote, open or not. Empty if there is none.
+  [[nodiscard]] const proto::Manifest& voted() const { return voted_; }
   [[nodiscard]] Report OwnReport() const;
   // Drops the reports that are superseded or know a longer ledger, and the proposals for decided
   // indexes, and puts the rest in order of ballot. Any quorum among them is as good as any other,
@@ -78,12 +80,16 @@ class Acceptor {
   proto::AcceptorRecord& Edit();
   void Promise(Ballot ballot);
   void Accept(const proto::Proposal& proposal);
+  // Takes a vote as its own, whatever it has promised.
+  void SetVote(const proto::Proposal& proposal);
   // Does nothing if nothing has changed.
   void Save();
   // Also makes a disk that was empty one that the next start believes.
   void SaveTenure(std::uint64_t tenure);
   // Durably appends those of the chosen `manifests` that continue the ledger.
   void Learn(const Manifests& manifests);
+  // Why this build can't take the next entry, which is chosen. Empty unless that is known.
+  [[nodiscard]] const std::string& outdated() const { return outdated_; }
   // These three are as in Ledger.
   Status File() { return ledger_.File(journal_); }
   Status SkipTo(const std::string& snapshot);
@@ -107,6 +113,8 @@ class Acceptor {
   Ledger ledger_;
   LedgerEntries salvaged_;
   proto::AcceptorRecord record_;
+  proto::Manifest voted_;
+  std::string outdated_;
   bool unsaved_ = false;
 };
 

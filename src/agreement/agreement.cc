@@ -106,7 +106,7 @@ class Agreement::Roles {
     }
     if (proposer) proposed_at_ = now;
     if (now - proposed_at_ >= paxos::kPatienceLasts) patience_ = 1;
-    if (!proposer && acceptor.voter()) {
+    if (!proposer && acceptor.voter() && acceptor.outdated().empty()) {
       if (const std::optional<Ballot> won = campaign.Advance(now)) {
         if (!proposer.emplace(acceptor, *won, patience_, now).Advance(now)) proposer.reset();
       }
@@ -215,7 +215,7 @@ void Agreement::Propose(proto::Manifest manifest, Instant now) {
   manifest.set_index(ledger().size() + 1);
   *manifest.mutable_parent() = ToProto(ledger().head());
   now = roles_->Awake(now);
-  roles_->proposer->Propose(std::move(manifest), now);
+  roles_->proposer->Propose(manifest, now);
   roles_->Advance(now);
 }
 
@@ -264,7 +264,8 @@ bool Agreement::displaced() const { return roles_->recovery.displaced(); }
 bool Agreement::may_vote() const { return roles_->acceptor.voter(); }
 
 bool Agreement::voting() const {
-  return recovered() && roles_->acceptor.voter() && ledger().lacked_chapters().empty();
+  return recovered() && roles_->acceptor.voter() && ledger().lacked_chapters().empty() &&
+         roles_->acceptor.outdated().empty();
 }
 
 std::optional<RegionId> Agreement::leader() const {
@@ -278,8 +279,8 @@ bool Agreement::leading() const { return roles_->leading(); }
 bool Agreement::can_propose() const { return roles_->proposer && roles_->proposer->can_propose(); }
 
 const proto::Manifest* Agreement::pinned() const {
-  const proto::Proposal* vote = roles_->acceptor.open_vote();
-  return vote != nullptr && vote->manifest().has_payload() ? &vote->manifest() : nullptr;
+  const proto::Manifest& voted = roles_->acceptor.voted();
+  return roles_->acceptor.open_vote() != nullptr && voted.has_payload() ? &voted : nullptr;
 }
 
 const std::set<RegionId>& Agreement::strangers() const { return roles_->kinship.strangers(); }
@@ -289,6 +290,8 @@ bool Agreement::outvoted() const { return roles_->kinship.outvoted(); }
 proto::Damage Agreement::damage() const { return roles_->scrub.damage(); }
 
 std::string Agreement::waiting_for() const {
+  if (!roles_->acceptor.outdated().empty()) return roles_->acceptor.outdated();
+  if (std::string reason = roles_->follower.objection(); !reason.empty()) return reason;
   if (roles_->acceptor.mending()) {
     return "its disk has lost " + damage().unrepaired() +
            ", and it waits for a hub that has a good copy";

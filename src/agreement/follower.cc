@@ -61,8 +61,9 @@ void Follower::OnHeartbeat(RegionId from, const Message& message, Instant now) {
 
 void Follower::OnProposal(RegionId from, const proto::Proposal& proposal, Instant now) {
   if (!acceptor_.replica() || !Follow(from, proposal.ballot(), now)) return;
-  if (!offer_ || proposal.manifest().index() > offer_->proposal.manifest().index()) {
-    offer_ = Offer{proposal};
+  proto::Manifest manifest = ManifestOf(proposal.manifest());
+  if (!offer_ || manifest.index() > offer_->manifest.index()) {
+    offer_ = Offer{proposal, std::move(manifest)};
   }
 }
 
@@ -81,9 +82,10 @@ bool Follower::TryToVote() {
   if (offer_->voted || !acceptor_.voter() || proposal.ballot() < acceptor_.record().promised()) {
     return false;
   }
-  const proto::Manifest& manifest = proposal.manifest();
+  const proto::Manifest& manifest = offer_->manifest;
   if (manifest.index() != acceptor_.ledger().size() + 1) return false;
-  if (!acceptor_.ledger().Admits(manifest).ok() || !acceptor_.Backs(&manifest)) return false;
+  if (!offer_->admitted) offer_->admitted = acceptor_.ledger().Admits(manifest);
+  if (!offer_->admitted->ok() || !acceptor_.Backs(&manifest)) return false;
   acceptor_.Accept(proposal);
   acceptor_.Save();
   // The write may have waited for a worker, and that may have come back with another disk.
@@ -98,7 +100,7 @@ void Follower::Acknowledge() {
   ack.set_pulse(pulse_);
   ack.set_voter(acceptor_.voter());
   if (offer_) {
-    ack.set_offered_index(offer_->proposal.manifest().index());
+    ack.set_offered_index(offer_->manifest.index());
     ack.set_voted(offer_->voted);
   }
   ack.set_confirm(confirmations_.open());
@@ -110,6 +112,12 @@ void Follower::Reject(RegionId to) {
   Message message;
   message.mutable_reject();
   acceptor_.Send(to, message);
+}
+
+std::string Follower::objection() const {
+  if (!offer_ || offer_->manifest.index() <= acceptor_.ledger().size()) return "";
+  const Status admitted = offer_->admitted.value_or(Status());
+  return admitted.ok() ? "" : "it can't vote, as " + admitted.error().message;
 }
 
 bool Follower::confirmed() const {

@@ -26,12 +26,16 @@ class Follower {
   [[nodiscard]] Instant quiet_since() const { return quiet_since_; }
   // Whether the ledger has caught up with a leader that was current after this process started.
   [[nodiscard]] bool confirmed() const;
+  // Why it will never vote for the leader's open proposal. Empty if it may.
+  [[nodiscard]] std::string objection() const;
   [[nodiscard]] Confirmations& confirmations() { return confirmations_; }
 
  private:
   // The newest proposal of the leader that is followed. It waits here until it can be held.
   struct Offer {
     proto::Proposal proposal;
+    proto::Manifest manifest;
+    std::optional<Status> admitted;  // Known once the ledger has reached it.
     bool voted = false;
   };
 

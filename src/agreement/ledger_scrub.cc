@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "agreement/timing.h"
-#include "base/check.h"
 
 namespace headwater::paxos {
 
@@ -27,7 +26,7 @@ void LedgerScrub::Advance(Instant now) {
     const JournalDamage scrubbed = journal_.Scrub();
     if (!scrubbed.repaired.empty()) Note(scrubbed.repaired + " was damaged");
     found.insert(scrubbed.entries.begin(), scrubbed.entries.end());
-    if (acceptor_.mending()) Regain(scrubbed.regained);
+    if (acceptor_.mending()) acceptor_.Learn({scrubbed.regained.begin(), scrubbed.regained.end()});
     Reread();
   }
   LedgerEntries remembered;
@@ -42,12 +41,6 @@ void LedgerScrub::Advance(Instant now) {
   if (damaged_.empty() || now < ask_at_) return;
   ask_at_ = now + kFetchTimeout;
   Ask();
-}
-
-void LedgerScrub::Regain(const std::vector<std::string>& stored) {
-  Manifests manifests;
-  for (const std::string& bytes : stored) HW_CHECK(manifests.Add()->ParseFromString(bytes));
-  acceptor_.Learn(manifests);
 }
 
 // A read error may have passed, and there may be no other hub to ask.
@@ -76,9 +69,11 @@ void LedgerScrub::Ask() {
 
 // Kinship has shown that the peer's ledger is of this history.
 void LedgerScrub::OnEntries(const Manifests& manifests) {
+  if (damaged_.empty()) return;
   LedgerEntries good;
-  for (const proto::Manifest& manifest : manifests) {
-    if (damaged_.contains(manifest.index())) good[manifest.index()] = manifest.SerializeAsString();
+  for (const std::string& bytes : manifests) {
+    const std::uint64_t index = ManifestOf(bytes).index();
+    if (damaged_.contains(index)) good[index] = bytes;
   }
   if (!good.empty()) ask_at_ = {};
   Mend(good);

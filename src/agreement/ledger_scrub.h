@@ -27,7 +27,6 @@ class LedgerScrub {
  private:
   void Note(const std::string& damage);
   void Mend(const LedgerEntries& entries);
-  void Regain(const std::vector<std::string>& stored);
   void Reread();
   void Ask();
 

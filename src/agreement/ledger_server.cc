@@ -19,13 +19,12 @@ void ServeManifests(Acceptor& acceptor, RegionId to, const Message::Fetch& fetch
         index <= ledger.size() ? ledger.ReadBytes(index) : salvaged->second;
     if (!stored.ok()) break;  // The peer turns to another hub for this one.
     bytes += stored->size();
-    entries.add_manifests()->ParseFromString(*stored);
+    entries.add_manifests(*stored);
   }
-  const proto::Manifest& vote = acceptor.record().accepted().manifest();
-  if (bytes == 0 && fetch.count() != 0 && vote.index() == fetch.first_index())
-    *entries.mutable_vote() = vote;
+  if (bytes == 0 && fetch.count() != 0 && acceptor.voted().index() == fetch.first_index())
+    entries.set_vote(acceptor.record().accepted().manifest());
   if (std::min(bytes, most) > kBatchBytes) return acceptor.SendBulk(to, message);
-  if (bytes > 0 || entries.has_vote()) acceptor.Send(to, message);
+  if (bytes > 0 || !entries.vote().empty()) acceptor.Send(to, message);
 }
 
 void ServeStored(Acceptor& acceptor, RegionId to, const Message::Fetch& fetch) {

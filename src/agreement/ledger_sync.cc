@@ -1,6 +1,7 @@
 #include "agreement/ledger_sync.h"
 
 #include "base/convert.h"
+#include "base/digest.h"
 #include "config/config.h"
 
 namespace headwater::paxos {
@@ -40,7 +41,7 @@ void LedgerSync::Take(RegionId from, const Message::Entries& entries, Instant no
   acceptor_.Learn(entries.manifests());
   // This hub may have been the only one to learn its last entry, which its voters still hold.
   if (acceptor_.mending() &&
-      DigestOf(entries.vote()) == FromProto(acceptor_.record().ledger_head())) {
+      DigestOf(AsBytes(entries.vote())) == FromProto(acceptor_.record().ledger_head())) {
     Manifests chosen;
     *chosen.Add() = entries.vote();
     acceptor_.Learn(chosen);

@@ -5,6 +5,7 @@
 
 #include "agreement/timing.h"
 #include "base/check.h"
+#include "base/digest.h"
 #include "config/config.h"
 
 namespace headwater::paxos {
@@ -42,16 +43,16 @@ void Proposer::OnAck(RegionId from, const Message& message, Instant now) {
     peer.heard_at = now;
   }
   if (!open_) return;
-  const LedgerIndex index = open_->manifest().index();
+  const LedgerIndex index = open_manifest_.index();
   if (ack.offered_index() == index && ack.voted()) peer.vote = {index, message.epoch()};
   // It has answered a pulse that left after the proposal did, so the proposal was probably lost.
   if (ack.offered_index() < index && ack.pulse() > peer.offered_at_pulse) Offer(from);
 }
 
-void Proposer::Propose(proto::Manifest manifest, Instant now) {
+void Proposer::Propose(const proto::Manifest& manifest, Instant now) {
   HW_CHECK(can_propose());
   HW_CHECK(acceptor_.ledger().Admits(manifest).ok());
-  Open(std::move(manifest), now);
+  Open(manifest.SerializeAsString(), now);
 }
 
 bool Proposer::Advance(Instant now) {
@@ -91,17 +92,19 @@ void Proposer::Inherit(Instant now) {
   const proto::Proposal& inherited = usable[majority - 1].accepted;
   if (inherited.ballot() == 0) {
     stage_ = Stage::kLeading;
-  } else if (acceptor_.Holds(&inherited.manifest()) || now >= waiting_since_ + kInheritanceWait) {
+  } else if (const proto::Manifest manifest = ManifestOf(inherited.manifest());
+             acceptor_.Holds(&manifest) || now >= waiting_since_ + kInheritanceWait) {
     stage_ = Stage::kReproposing;
     Open(inherited.manifest(), now);
   }
 }
 
-void Proposer::Open(proto::Manifest manifest, Instant now) {
-  HW_CHECK(!open_ && manifest.index() == settled_size_ + 1);
+void Proposer::Open(const std::string& manifest, Instant now) {
+  open_manifest_ = ManifestOf(manifest);
+  HW_CHECK(!open_ && open_manifest_.index() == settled_size_ + 1);
   open_.emplace();
   open_->set_ballot(ballot_);
-  *open_->mutable_manifest() = std::move(manifest);
+  open_->set_manifest(manifest);
   waiting_since_ = now;
   for (const RegionId replica : acceptor_.quorum().replicas()) {
     if (replica != acceptor_.self()) Offer(replica);
@@ -118,7 +121,7 @@ void Proposer::Offer(RegionId to) {
 
 void Proposer::TryToChoose() {
   if (!open_) return;
-  const proto::Manifest& manifest = open_->manifest();
+  const proto::Manifest& manifest = open_manifest_;
   Claim& own_vote = peers_[acceptor_.self()].vote;
   if (own_vote.number != manifest.index() && acceptor_.Backs(&manifest)) {
     acceptor_.Accept(*open_);
@@ -130,7 +133,7 @@ void Proposer::TryToChoose() {
 
   // The votes are what make it durable, so the news need not wait for this hub's disk.
   Message news;
-  *news.mutable_entries()->add_manifests() = manifest;
+  news.mutable_entries()->add_manifests(open_->manifest());
   for (RegionId region = 0; region < acceptor_.regions(); ++region) {
     if (region != acceptor_.self()) acceptor_.Send(region, news);
   }
@@ -141,7 +144,7 @@ void Proposer::TryToChoose() {
 bool Proposer::Close() {
   const Ledger& ledger = acceptor_.ledger();
   if (ledger.size() == settled_size_) return true;
-  if (!open_ || ledger.head() != DigestOf(open_->manifest())) return false;
+  if (!open_ || ledger.head() != DigestOf(AsBytes(open_->manifest()))) return false;
   settled_size_ = ledger.size();
   open_.reset();
   stage_ = Stage::kLeading;

@@ -18,7 +18,7 @@ class Proposer {
   void OnPromise(VoterId from, const Message& message, Instant now);
   void OnAck(RegionId from, const Message& message, Instant now);
   // Requires can_propose(), and a manifest that the ledger admits.
-  void Propose(proto::Manifest manifest, Instant now);
+  void Propose(const proto::Manifest& manifest, Instant now);
   // Does for this hub's own round of Confirmations what heartbeats do for the others'.
   [[nodiscard]] bool ConfirmsOwn(std::uint64_t round);
   // Returns false once the ballot is of no more use.
@@ -52,7 +52,7 @@ class Proposer {
   };
 
   void Inherit(Instant now);
-  void Open(proto::Manifest manifest, Instant now);
+  void Open(const std::string& manifest, Instant now);
   void Offer(RegionId to);
   void TryToChoose();
   // Returns false if the ledger has grown by anything but the open manifest.
@@ -74,6 +74,7 @@ class Proposer {
   std::map<VoterId, Report> promises_;
   std::vector<Peer> peers_;  // For each region, this one too.
   std::optional<proto::Proposal> open_;
+  proto::Manifest open_manifest_;
   std::uint64_t settled_size_ = 0;  // The ledger's, as far as this ballot accounts for it.
 };
 

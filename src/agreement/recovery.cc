@@ -188,10 +188,11 @@ void Recovery::TryToAdopt() {
   for (std::size_t count = 1; count <= usable.size(); ++count) {
     if (Shortfall(std::span(usable).first(count)) > 0) continue;
     const proto::Proposal& inherited = usable[count - 1].accepted;
+    const proto::Manifest manifest = ManifestOf(inherited.manifest());
     // Others will count on this replica for the bytes behind whatever it says it has.
-    if (!acceptor_.Backs(inherited.ballot() == 0 ? nullptr : &inherited.manifest())) return;
-    *acceptor_.Edit().mutable_accepted() = inherited;
-    acceptor_.Edit().set_doubtful_index(inherited.manifest().index());
+    if (!acceptor_.Backs(inherited.ballot() == 0 ? nullptr : &manifest)) return;
+    acceptor_.SetVote(inherited);
+    acceptor_.Edit().set_doubtful_index(manifest.index());
     return machine_ ? ClaimTenure() : Finish();
   }
 }
@@ -247,7 +248,7 @@ void Recovery::InspectOwnDisk() {
       acceptor_.OwnReport(),
       intact_ || vouched_ ? Message::Testimony::INTACT : Message::Testimony::RESTARTED,
       acceptor_.record().tenure()};
-  if (acceptor_.record().blank() || (vote != nullptr && !acceptor_.Holds(&vote->manifest()))) {
+  if (acceptor_.record().blank() || (vote != nullptr && !acceptor_.Holds(&acceptor_.voted()))) {
     own.disk = Message::Testimony::BLANK;
     own.report.accepted.Clear();
     vouched_ = false;

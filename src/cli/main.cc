@@ -3,12 +3,17 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/commands/commands.h"
+#include "monitor/builds.h"
 
 namespace headwater {
+
+const char* Commit();  // cmake/Commit.cmake writes it.
+
 namespace {
 
 int Main(int count, char** words) {
-  CommandLine line("Headwater trains one model across many data centers.", HEADWATER_VERSION,
+  NameOwnBuild(HEADWATER_VERSION, Commit());
+  CommandLine line("Headwater trains one model across many data centers.", BuildText(OwnBuild()),
                    "Example, a cluster on this machine:\n  headwater up my-run");
   // In the order of the help.
   AddInit(line);

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "cli/output.h"
+#include "monitor/builds.h"
 #include "monitor/diagnosis.h"
 #include "monitor/health_notes.h"
 #include "monitor/summary.h"
@@ -153,8 +154,8 @@ std::string StatusText(const proto::Picture& picture, bool own_sites) {
     notes +=
         SiteLines(region.name(), region.hub(), own_sites && std::cmp_equal(id, picture.self()));
   }
-  return fmt::format("{}\n{}{}{}", Headline(picture, found), Table(picture, found),
-                     notes.empty() ? "" : "\n", notes);
+  return fmt::format("{}\n{}{}{}", Headline(picture, found) + BuildLines(picture),
+                     Table(picture, found), notes.empty() ? "" : "\n", notes);
 }
 
 }  // namespace headwater

@@ -24,6 +24,7 @@ class ParsedBatch {
   struct Parsed {
     proto::Manifest* manifest = nullptr;  // Null if it is malformed.
     Digest digest;
+    Status understood;
   };
 
   // At most kThreads * kPartEntries.
@@ -33,7 +34,7 @@ class ParsedBatch {
       for (std::size_t at = part * kPartEntries; at < end; ++at) {
         auto* manifest = google::protobuf::Arena::CreateMessage<proto::Manifest>(&arenas_.at(part));
         if (!manifest->ParseFromString(stored[at])) return;
-        parsed_[at] = {manifest, DigestOf(AsBytes(stored[at]))};
+        parsed_[at] = {manifest, DigestOf(AsBytes(stored[at])), CheckUnderstood(*manifest)};
       }
     });
   }
@@ -44,6 +45,13 @@ class ParsedBatch {
   std::array<google::protobuf::Arena, kThreads> arenas_;
   std::vector<Parsed> parsed_;
 };
+
+template <typename T>
+T OrExit(Result<T> read) {
+  if (read.ok()) return *std::move(read);
+  spdlog::critical("{}", read.error().message);
+  std::_Exit(EXIT_FAILURE);
+}
 
 }  // namespace
 
@@ -61,8 +69,9 @@ Status Ledger::Load(std::span<const std::string> manifests, ManifestSource sourc
     if (const std::size_t end = taken + batch->entries().size(); end < manifests.size()) {
       next = std::async(std::launch::async, parse_from, end);
     }
-    for (const auto& [manifest, digest] : batch->entries()) {
+    for (const auto& [manifest, digest, understood] : batch->entries()) {
       if (manifest == nullptr) return Error{ErrorCode::kCorrupt, "it is malformed"};
+      HW_TRY(understood);
       HW_TRY(trial.Take(*manifest, digest));
       Take(*manifest, manifests[taken++], digest);
     }
@@ -71,12 +80,11 @@ Status Ledger::Load(std::span<const std::string> manifests, ManifestSource sourc
 }
 
 Status Ledger::Admits(const proto::Manifest& manifest) const {
-  const Result<LedgerTip> next = tip().After(manifest);
+  const Result<LedgerTip> next = tip().After(manifest, Digest());
   return next.ok() ? Status() : next.error();
 }
 
-void Ledger::Append(const proto::Manifest& manifest) {
-  const std::string bytes = manifest.SerializeAsString();
+void Ledger::Append(const proto::Manifest& manifest, const std::string& bytes) {
   Take(manifest, bytes, DigestOf(AsBytes(bytes)));
 }
 
@@ -153,11 +161,10 @@ Result<proto::Manifest> Ledger::Read(LedgerIndex index) const {
   return manifest;
 }
 
-proto::Manifest Ledger::at(LedgerIndex index) const {
-  Result<proto::Manifest> manifest = Read(index);
-  if (manifest.ok()) return *std::move(manifest);
-  spdlog::critical("{}", manifest.error().message);
-  std::_Exit(EXIT_FAILURE);
+proto::Manifest Ledger::at(LedgerIndex index) const { return OrExit(Read(index)); }
+
+Digest Ledger::DigestAt(LedgerIndex index) const {
+  return DigestOf(AsBytes(OrExit(ReadBytes(index))));
 }
 
 Result<std::optional<Digest>> Ledger::FindAttested(VersionNumber version) const {

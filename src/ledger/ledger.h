@@ -36,10 +36,12 @@ class Ledger {
   Status Resume(const JournalContents& contents);
 
   // Whether `manifest` may come next: its index, parent and version follow on, each region's
-  // judgements are its open incarnation's next sequences, and each grant adds 1.
+  // judgements are its open incarnation's next sequences, and each grant adds 1. Fails with
+  // kRefused only as CheckUnderstood does.
   [[nodiscard]] Status Admits(const proto::Manifest& manifest) const;
-  // Requires Admits.
-  void Append(const proto::Manifest& manifest);
+  // Requires Admits. Only the manifest's author may leave out its `bytes`.
+  void Append(const proto::Manifest& manifest, const std::string& bytes);
+  void Append(const proto::Manifest& manifest) { Append(manifest, manifest.SerializeAsString()); }
 
   // The newest snapshot, which is of the last whole chapter's end. Empty before the first.
   [[nodiscard]] const LedgerSnapshot& snapshot() const { return snapshot_; }
@@ -66,8 +68,9 @@ class Ledger {
   // fetches that manifest, so a later call may succeed.
   [[nodiscard]] Result<proto::Manifest> Read(LedgerIndex index) const;
   [[nodiscard]] Result<std::string> ReadBytes(LedgerIndex index) const;
-  // Ends the process if Read fails. The newest manifest and the newest version's are in memory.
+  // Both end the process if Read fails. The newest manifest and the newest version's are in memory.
   [[nodiscard]] proto::Manifest at(LedgerIndex index) const;
+  [[nodiscard]] Digest DigestAt(LedgerIndex index) const;
 
   // The indexes that have failed to be read since this was last asked.
   [[nodiscard]] std::set<std::uint64_t> TakeUnreadable() const {

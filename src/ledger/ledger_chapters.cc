@@ -70,6 +70,10 @@ Status Ledger::SkipTo(const std::string& snapshot, LedgerShelf& shelf) {
   Ledger next(chapter_entries());
   next.layout_ = layout_;
   HW_TRY(next.TakeSnapshot(snapshot));
+  for (const Entry& entry : next.recent_) {
+    const Status understood = CheckUnderstood(ManifestOf(entry.manifest));
+    if (!understood.ok()) return Error{ErrorCode::kInvalid, understood.error().message};
+  }
   if (next.size() <= size()) return Error{ErrorCode::kRefused, "the snapshot is no longer ahead"};
   HW_TRY(shelf.SaveSnapshot(next.snapshot_));
   next.source_ = source_;

@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "base/convert.h"
-#include "base/digest.h"
 #include "base/layout.h"
 #include "base/try.h"
 
@@ -112,14 +111,11 @@ VersionNumber LedgerTip::Replaced() const {
   return versions - 1 == restored_at ? restored_from : VersionNumber(versions - 1);
 }
 
-Result<LedgerTip> LedgerTip::After(const proto::Manifest& manifest) const {
+Result<LedgerTip> LedgerTip::After(const proto::Manifest& manifest, const Digest& digest) const {
+  HW_TRY(CheckUnderstood(manifest));
   LedgerTip next = *this;
-  HW_TRY(next.Take(manifest, DigestOf(manifest)));
+  HW_TRY(next.Take(manifest, digest));
   return next;
-}
-
-Digest DigestOf(const proto::Manifest& manifest) {
-  return DigestOf(AsBytes(manifest.SerializeAsString()));
 }
 
 }  // namespace headwater

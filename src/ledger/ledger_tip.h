@@ -8,7 +8,7 @@
 #include "base/ids.h"
 #include "headwater/result.h"
 #include "headwater/types.h"
-#include "proto/manifest.pb.h"
+#include "ledger/manifest_bytes.h"
 
 namespace headwater {
 
@@ -46,12 +46,11 @@ struct LedgerTip {
     return each.pinned() || each.version() == undo;
   }
 
-  // The tip after `manifest`, or why it may not come next.
-  [[nodiscard]] Result<LedgerTip> After(const proto::Manifest& manifest) const;
-  // The same in place. A failure leaves the tip half changed.
+  // The tip after `manifest`, whose bytes have that digest, or why it may not come next.
+  [[nodiscard]] Result<LedgerTip> After(const proto::Manifest& manifest,
+                                        const Digest& digest) const;
+  // The same in place, for a manifest that is understood. A failure leaves the tip half changed.
   Status Take(const proto::Manifest& manifest, const Digest& digest);
 };
-
-Digest DigestOf(const proto::Manifest& manifest);
 
 }  // namespace headwater

@@ -46,7 +46,7 @@ asio::awaitable<Result<Greeted>> Greeter::Dial(RegionId peer, MachineId machine,
   const std::string name = config_.regions[peer].name;
   const std::string address = config_.regions[peer].machines[machine].hub_address;
   const Instant began = Clock::now();
-  const auto channel = co_await Channel::Dial(tls_, address, kTimeout, gate, packets);
+  const auto channel = co_await Channel::DialAsHub(tls_, address, kTimeout, gate, packets);
   if (!channel.ok()) {
     const ErrorCode code = channel.error().code;
     if (code == ErrorCode::kUnavailable || code == ErrorCode::kCancelled) co_return channel.error();

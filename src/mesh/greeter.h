@@ -32,7 +32,7 @@ class Greeter {
   void Dismiss(RegionId peer) { dismissed_.insert(peer); }
   [[nodiscard]] bool dismissed(RegionId peer) const { return dismissed_.contains(peer); }
 
-  // The caller must send HelloFrame first on the channel. `gate` is as in Channel::Dial. Fails
+  // The caller must send HelloFrame first on the channel. `gate` is as in DialAsHub. Fails
   // with kNotFound if the machine holds another stripe, or stands aside.
   asio::awaitable<Result<Greeted>> Dial(RegionId peer, MachineId machine, const Gate* gate,
                                         Packets packets = Packets::kLargest);

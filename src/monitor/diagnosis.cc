@@ -6,6 +6,7 @@
 #include <set>
 #include <system_error>
 
+#include "monitor/builds.h"
 #include "monitor/health_notes.h"
 #include "monitor/summary.h"
 
@@ -108,6 +109,17 @@ void Conclude(Diagnosis& found, std::string state, std::string why, std::string 
 }
 
 void ExplainNoMajority(const Picture& picture, Diagnosis& found) {
+  if (const std::string hidden = HiddenByProtocol(picture); !hidden.empty()) {
+    return Conclude(
+        found, "unknown",
+        fmt::format("The hubs of {} speak another protocol, and the run may be going on there.",
+                    hidden),
+        "Ask them with their own build's `headwater status`. Then follow upgrades.md.");
+  }
+  if (const std::string mismatch = HubProtocolMismatch(picture); !mismatch.empty()) {
+    return Conclude(found, "stalled", fmt::format("The {}.", mismatch),
+                    "Give a majority of the replicas the same build, as in upgrades.md.");
+  }
   const int majority = found.replicas / 2 + 1;
   if (found.voting >= majority) {
     return Conclude(found, "stalled", "The replicas are electing a leader.",
@@ -266,6 +278,9 @@ Diagnosis Diagnose(const Picture& picture) {
   }
   if (found.leader && found.voting < found.replicas && found.voting == found.replicas / 2 + 1) {
     found.notes.push_back({"", "the loss of one more replica would stop the run"});
+  }
+  if (const std::string mismatch = HubProtocolMismatch(picture); !mismatch.empty()) {
+    found.notes.push_back({"", mismatch + "; finish the upgrade"});
   }
   if (!NamesWhere(picture, HasFullDisk).empty()) {
     found.notes.push_back(

@@ -8,6 +8,7 @@
 #include "base/limits.h"
 #include "config/config_change.h"
 #include "config/config_edit.h"
+#include "monitor/builds.h"
 #include "monitor/diagnosis.h"
 
 namespace headwater {
@@ -78,6 +79,7 @@ proto::MachineFiles FilesOf(const ClusterConfig& config, const std::string& refu
   }
   if (!credentials.ignored.empty()) files.add_troubles("it ignores " + credentials.ignored);
   if (!credentials.doubt.empty()) files.add_troubles(credentials.doubt);
+  *files.mutable_build() = OwnBuild();
   files.set_refusal(credentials.refusal);
   return files;
 }
@@ -87,6 +89,10 @@ std::vector<std::string> FileWarnings(const ClusterConfig& config, std::size_t m
   std::vector<std::string> warnings;
   for (const std::string& trouble : files.troubles()) {
     warnings.push_back(fmt::format("at machine {}, {}", machine, trouble));
+  }
+  if (files.has_build() && BuildText(files.build()) != BuildText(OwnBuild())) {
+    warnings.push_back(fmt::format("unlike the head, machine {} runs build {}", machine,
+                                   BuildText(files.build())));
   }
   if (!warnings.empty() || files.budgets_mbit_s().empty()) return warnings;
   const std::string difference = Difference(config, files);

@@ -114,6 +114,12 @@ Json HubJson(const proto::Picture& picture, std::uint32_t region) {
                {"waiting_for", hub.waiting_for()},
                {"refused_change", hub.refused_change()},
                {"heard_s_ago", Short(entry.heard_s_ago())}};
+  const proto::Build& build = hub.build();
+  json["build"] = {{"release", build.release()},
+                   {"commit", build.commit()},
+                   {"site_protocol", build.site_protocol()},
+                   {"hub_protocol", build.hub_protocol()},
+                   {"format", build.format()}};
   AddMachines(picture, hub, json);
   AddSites(hub, json);
   AddHealth(HealthOf(picture.health(), region), json);

@@ -7,6 +7,7 @@
 
 #include "base/convert.h"
 #include "config/config_change.h"
+#include "monitor/builds.h"
 #include "monitor/files_in_force.h"
 
 namespace headwater {
@@ -184,6 +185,7 @@ proto::HubSummary Summarize(const HubStatus& status, const Rates& rates,
   hub.set_period_s(static_cast<float>(rates.period_s));
   hub.set_goodput_tokens_s(static_cast<float>(rates.goodput_tokens_s));
   hub.set_trained_tokens_s(static_cast<float>(rates.trained_tokens_s));
+  *hub.mutable_build() = OwnBuild();
   hub.set_machine(status.machine);
   AddMachines(status, config.regions.at(status.self).machines, hub);
   hub.set_listed_regions(static_cast<std::uint32_t>(config.regions.size()));

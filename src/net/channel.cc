@@ -74,12 +74,13 @@ class Door : public std::enable_shared_from_this<Door> {
   using OnChannel = std::function<void(std::shared_ptr<Channel>)>;
 
   Door(asio::io_context& io, TlsContext tls, Tcp::acceptor acceptor, OnChannel on_channel,
-       Gate gate, std::string closed)
+       Gate gate, std::string closed, std::string machine)
       : io_(io),
         tls_(std::move(tls)),
         acceptor_(std::move(acceptor)),
         on_channel_(std::move(on_channel)),
-        gate_(std::move(gate)) {
+        gate_(std::move(gate)),
+        machine_(std::move(machine)) {
     quotas_.closed = std::move(closed);
   }
 
@@ -155,7 +156,7 @@ class Door : public std::enable_shared_from_this<Door> {
                               asio::ip::address from) {
     channel->LimitHandshake(kHandshakeTimeout);
     if (gate_) co_await AwaitTurn(*channel);
-    const Status status = co_await channel->Answer(quotas_);
+    const Status status = co_await channel->Answer(quotas_, machine_);
     if (!Conclude(channel, status, from)) co_return;
     std::ignore = co_await AnswerSwap(tls_, channel);  // The dialer reports a failure.
   }
@@ -220,6 +221,7 @@ class Door : public std::enable_shared_from_this<Door> {
   Tcp::acceptor acceptor_;
   OnChannel on_channel_;
   Gate gate_;
+  std::string machine_;
   std::list<Pending> pending_;
   TlsChannel::SiteQuotas quotas_{std::make_shared<Quota>(kMaxSiteConnections),
                                  std::make_shared<Quota>(kSiteHeaderQuotaBytes)};
@@ -261,9 +263,13 @@ Status CheckAddress(const std::string& address) {
 }
 
 asio::awaitable<Result<std::shared_ptr<Channel>>> Channel::Dial(TlsContext tls, std::string address,
-                                                                Duration timeout, const Gate* gate,
-                                                                Packets packets) {
-  return DialFor(kProtocol, std::move(tls), std::move(address), timeout, gate, packets);
+                                                                Duration timeout) {
+  return DialFor(kSiteProtocol, std::move(tls), std::move(address), timeout, nullptr);
+}
+
+asio::awaitable<Result<std::shared_ptr<Channel>>> Channel::DialAsHub(
+    TlsContext tls, std::string address, Duration timeout, const Gate* gate, Packets packets) {
+  return DialFor(kHubProtocol, std::move(tls), std::move(address), timeout, gate, packets);
 }
 
 asio::awaitable<Result<std::shared_ptr<Channel>>> DialFor(std::string_view protocol, TlsContext tls,
@@ -298,7 +304,7 @@ namespace {
 
 Result<std::unique_ptr<Listener>> Listen(asio::io_context& io, TlsContext tls,
                                          const std::string& address, Door::OnChannel on_channel,
-                                         Gate gate, std::string closed) {
+                                         Gate gate, std::string closed, std::string machine = "") {
   const auto at = HostPort::Parse(address);
   if (!at.ok()) return at.error();
   const std::string cannot = "can't listen on " + address + ": ";
@@ -315,7 +321,7 @@ Result<std::unique_ptr<Listener>> Listen(asio::io_context& io, TlsContext tls,
     const std::uint16_t port = acceptor.local_endpoint().port();
     return std::unique_ptr<Listener>(std::make_unique<TlsListener>(
         std::make_shared<Door>(io, std::move(tls), std::move(acceptor), std::move(on_channel),
-                               std::move(gate), std::move(closed)),
+                               std::move(gate), std::move(closed), std::move(machine)),
         port));
   } catch (const std::system_error& failure) {
     const bool foreign = failure.code().value() == EADDRNOTAVAIL;
@@ -329,6 +335,12 @@ Result<std::unique_ptr<Listener>> Listener::Open(
     asio::io_context& io, TlsContext tls, const std::string& address,
     std::function<void(std::shared_ptr<Channel>)> on_channel, Gate gate) {
   return Listen(io, std::move(tls), address, std::move(on_channel), std::move(gate), "");
+}
+
+Result<std::unique_ptr<Listener>> Listener::OpenForSites(
+    asio::io_context& io, TlsContext tls, const std::string& address, std::string machine,
+    std::function<void(std::shared_ptr<Channel>)> on_channel) {
+  return Listen(io, std::move(tls), address, std::move(on_channel), {}, "", std::move(machine));
 }
 
 Result<std::unique_ptr<Listener>> Listener::OpenForRevocations(asio::io_context& io, TlsContext tls,

@@ -48,8 +48,11 @@ class Channel {
  public:
   // Connects to "host:port". Fails with kRefused if either side rejects the other's credential or
   // protocol version, and with kUnavailable if trying again may work. The peer must be a hub.
+  static asio::awaitable<Result<std::shared_ptr<Channel>>> Dial(TlsContext tls, std::string address,
+                                                                Duration timeout);
+  // The same in the protocol that hubs' machines speak to each other.
   // If `gate` is given, it is asked once TCP has connected, and kNever fails with kCancelled.
-  static asio::awaitable<Result<std::shared_ptr<Channel>>> Dial(
+  static asio::awaitable<Result<std::shared_ptr<Channel>>> DialAsHub(
       TlsContext tls, std::string address, Duration timeout, const Gate* gate = nullptr,
       Packets packets = Packets::kLargest);
 
@@ -67,6 +70,9 @@ class Channel {
   virtual void LimitFrames(std::size_t header_bytes, std::size_t body_bytes) = 0;
 
   [[nodiscard]] virtual const Identity& peer() const = 0;
+  // For a dialer: the site_address that the cluster file has for the machine that answered, which a
+  // gateway hides. Empty if that machine didn't say.
+  [[nodiscard]] virtual const std::string& machine() const = 0;
   // Fails if the peer is of a removed region. Its hub keeps its links until it has left, but may
   // ask for nothing.
   [[nodiscard]] virtual Status JudgeMember() const = 0;
@@ -88,6 +94,11 @@ class Listener {
   static Result<std::unique_ptr<Listener>> Open(
       asio::io_context& io, TlsContext tls, const std::string& address,
       std::function<void(std::shared_ptr<Channel>)> on_channel, Gate gate = {});
+
+  // One that tells each caller `machine`, as in Channel::machine.
+  static Result<std::unique_ptr<Listener>> OpenForSites(
+      asio::io_context& io, TlsContext tls, const std::string& address, std::string machine,
+      std::function<void(std::shared_ptr<Channel>)> on_channel);
 
   // One that only swaps revocations. It tells all other callers `why`, and to try again.
   static Result<std::unique_ptr<Listener>> OpenForRevocations(asio::io_context& io, TlsContext tls,

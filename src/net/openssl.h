@@ -29,10 +29,6 @@ using Key = Owned<EVP_PKEY, EVP_PKEY_free>;
 
 inline constexpr std::size_t kMaxPemBytes = std::size_t{64} << 10;
 
-// ALPN names. Change the first with any change to the messages that an older build would misread.
-inline constexpr std::string_view kProtocol = "headwater/5";
-inline constexpr std::string_view kRevocationsProtocol = "headwater-revocations/1";
-
 // The part of a subject that holds Identity::issued_at. Without it, that is the start of 1970.
 inline constexpr int kIssuedAtField = NID_dnQualifier;
 inline constexpr int kIssuerKnewField = NID_generationQualifier;

@@ -18,6 +18,7 @@
 #include "base/digest.h"
 #include "base/try.h"
 #include "net/openssl.h"
+#include "net/protocols.h"
 #include "net/revocations.h"
 
 namespace headwater {
@@ -62,11 +63,12 @@ Result<std::string> ReadText(const std::filesystem::path& path, std::string_view
                                                  std::generic_category().message(errno))};
 }
 
-// Our dialers offer one protocol. OpenSSL has checked the list's lengths.
+// Our dialers offer one protocol. OpenSSL has checked the list's lengths. Another release's is
+// refused only after the handshake, so that its dialer can be told what this side speaks.
 int SelectProtocol(SSL* /*ssl*/, const unsigned char** chosen, unsigned char* chosen_size,
                    const unsigned char* offered, unsigned int /*offered_size*/, void* /*user*/) {
   const std::string_view first(reinterpret_cast<const char*>(offered) + 1, *offered);
-  if (first != kProtocol && first != kRevocationsProtocol) return SSL_TLSEXT_ERR_ALERT_FATAL;
+  if (!first.starts_with(kAnyProtocol)) return SSL_TLSEXT_ERR_ALERT_FATAL;
   *chosen = offered + 1;
   *chosen_size = *offered;
   return SSL_TLSEXT_ERR_OK;

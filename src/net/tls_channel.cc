@@ -9,7 +9,7 @@
 #include <cstring>
 
 #include "base/check.h"
-#include "net/other_protocol.h"
+#include "net/protocols.h"
 #include "net/revocations.h"
 
 namespace headwater {
@@ -195,7 +195,7 @@ Error TlsChannel::Refusal() const {
   }
   return {ErrorCode::kRefused,
           "TLS handshake refused (" + TakeOpenSslError() + "): " +
-              (version ? std::string(kOtherProtocol) + ", and this one " + std::string(kProtocol) +
+              (version ? std::string(kOtherProtocol) + ", and this one " + offered_ +
                              "; use the same release"
                        : "both sides need credentials from the same run's authority")};
 }

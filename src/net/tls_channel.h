@@ -10,6 +10,7 @@
 
 #include "net/channel.h"
 #include "net/openssl.h"
+#include "net/protocols.h"
 #include "net/quota.h"
 #include "net/socket_intake.h"
 
@@ -36,7 +37,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   void LimitHandshake(Duration timeout);
   // The handshake's two sides. The socket must be connected.
   asio::awaitable<Status> Call(std::string_view protocol);
-  asio::awaitable<Status> Answer(SiteQuotas quotas);
+  asio::awaitable<Status> Answer(SiteQuotas quotas, std::string machine = "");
 
   asio::awaitable<Status> Read(google::protobuf::MessageLite& header, Bytes& body) override;
   asio::awaitable<Status> ReadHeader(google::protobuf::MessageLite& header) override;
@@ -54,6 +55,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   [[nodiscard]] std::string_view protocol() const;
   void set_records_per_key(std::uint64_t records) { records_per_key_ = records; }
   [[nodiscard]] const Identity& peer() const override { return *peer_; }
+  [[nodiscard]] const std::string& machine() const override { return machine_; }
   [[nodiscard]] Status JudgeMember() const override { return tls_.JudgeMember(*peer_); }
   [[nodiscard]] Status KnowsWhoIsRevoked() const override { return tls_.AdmitsSites(); }
   Status GoesBy(const std::string& name) override;
@@ -98,6 +100,8 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   asio::awaitable<void> Wait(asio::socket_base::wait_type what);
 
   TlsContext tls_;
+  std::string offered_{kSiteProtocol};
+  std::string machine_;
   pid_t process_ = ::getpid();
   asio::ip::tcp::socket socket_;
   asio::steady_timer deadline_;
@@ -129,7 +133,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   std::size_t bytes_since_yield_ = 0;
 };
 
-// Channel::Dial, for either of the protocols in net/openssl.h.
+// Channel::Dial, for any of net/protocols.h.
 asio::awaitable<Result<std::shared_ptr<Channel>>> DialFor(std::string_view protocol, TlsContext tls,
                                                           std::string address, Duration timeout,
                                                           const Gate* gate,

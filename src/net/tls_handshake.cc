@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "base/printable.h"
 #include "base/try.h"
 #include "config/config.h"
 #include "net/descriptors.h"
@@ -14,10 +15,12 @@ namespace headwater {
 namespace {
 
 // In TLS 1.3 a dialer's handshake ends before its certificate is judged, so the listener sends one
-// of these bytes. The last two are followed by a 16-bit length and the reason.
+// of these bytes. All but the first are followed by a 16-bit length and a text: the reason, or for
+// the last, Channel::machine.
 constexpr std::byte kAccepted{1};
 constexpr std::byte kRefused{2};
 constexpr std::byte kNotNow{3};
+constexpr std::byte kAcceptedBy{4};
 
 // Ours take about 1.3 KiB.
 constexpr std::uint64_t kMaxHandshakeBytes = std::uint64_t{16} << 10;
@@ -25,13 +28,18 @@ constexpr std::uint64_t kMaxHandshakeBytes = std::uint64_t{16} << 10;
 constexpr std::string_view kProofLabel = "EXPORTER-headwater-renewal";
 constexpr Duration kRefreshGap = std::chrono::seconds(2);
 
-Bytes VerdictOf(const Status& status) {
-  if (status.ok()) return {kAccepted};
-  const ByteView reason = AsBytes(status.error().message);
-  Bytes verdict{status.error().code == ErrorCode::kRefused ? kRefused : kNotNow,
-                static_cast<std::byte>(reason.size()), static_cast<std::byte>(reason.size() >> 8U)};
-  verdict.insert(verdict.end(), reason.begin(), reason.end());
+Bytes WithText(std::byte kind, ByteView text) {
+  Bytes verdict{kind, static_cast<std::byte>(text.size()),
+                static_cast<std::byte>(text.size() >> 8U)};
+  verdict.insert(verdict.end(), text.begin(), text.end());
   return verdict;
+}
+
+Bytes VerdictOf(const Status& status, const std::string& machine) {
+  if (status.ok())
+    return machine.empty() ? Bytes{kAccepted} : WithText(kAcceptedBy, AsBytes(machine));
+  const Error& error = status.error();
+  return WithText(error.code == ErrorCode::kRefused ? kRefused : kNotNow, AsBytes(error.message));
 }
 
 }  // namespace
@@ -50,6 +58,7 @@ void TlsChannel::LimitHandshake(Duration timeout) {
 }
 
 asio::awaitable<Status> TlsChannel::Call(std::string_view protocol) {
+  offered_ = protocol;
   const std::string offer = std::string(1, static_cast<char>(protocol.size())).append(protocol);
   HW_CHECK(SSL_set_alpn_protos(ssl_.get(), Unsigned(offer), offer.size()) == 0);
   SSL_set_connect_state(ssl_.get());
@@ -73,7 +82,7 @@ asio::awaitable<Status> TlsChannel::Call(std::string_view protocol) {
   co_return Status();
 }
 
-asio::awaitable<Status> TlsChannel::Answer(SiteQuotas quotas) {
+asio::awaitable<Status> TlsChannel::Answer(SiteQuotas quotas, std::string machine) {
   // OpenSSL sets its buffers aside at its first call, and a silent peer gets none.
   if (!failure_) co_await Wait(asio::socket_base::wait_read);
   spoke_ = true;
@@ -81,7 +90,7 @@ asio::awaitable<Status> TlsChannel::Answer(SiteQuotas quotas) {
   Status status = co_await Negotiate();
   if (!status.ok()) co_return Fail(status.error());
   status = Admit(quotas);
-  Encrypt(VerdictOf(status));
+  Encrypt(VerdictOf(status, machine));
   const Status flushed = co_await Flush();
   if (!status.ok()) co_return Fail({ErrorCode::kRefused, status.error().message});
   if (flushed.ok()) Establish();
@@ -145,12 +154,19 @@ Status TlsChannel::JudgePeer() const {
 
 Status TlsChannel::Admit(const SiteQuotas& quotas) {
   HW_TRY(tls_.JudgeConnected(*peer_));
-  if (!quotas.closed.empty() && protocol() == kProtocol) {
+  const bool swaps = protocol() == kRevocationsProtocol;
+  if (!swaps && protocol() != kSiteProtocol && protocol() != kHubProtocol) {
+    return Error{
+        ErrorCode::kRefused,
+        fmt::format("{}: the caller {}, and the hub {} and {}; see upgrades.md", kOtherProtocol,
+                    Printable(protocol(), ""), kSiteProtocol, kHubProtocol)};
+  }
+  if (!quotas.closed.empty() && !swaps) {
     return Error{ErrorCode::kUnavailable, quotas.closed};
   }
-  if (peer_->role == Role::kOperator && protocol() == kProtocol) return tls_.AdmitsOperator();
+  if (peer_->role == Role::kOperator && !swaps) return tls_.AdmitsOperator();
   if (MayOperate(*peer_)) return {};
-  if (protocol() != kProtocol) {
+  if (protocol() != kSiteProtocol) {
     return Error{ErrorCode::kRefused, kOnlyOperators};
   }
   HW_TRY(tls_.AdmitsSites());
@@ -173,17 +189,21 @@ asio::awaitable<Status> TlsChannel::HearVerdict() {
   if (!status.ok() || verdict[0] == kAccepted) co_return status;
   std::uint16_t size = 0;
   status = co_await Receive(std::as_writable_bytes(std::span(&size, 1)));
-  std::string reason(size, '\0');
-  if (status.ok()) status = co_await Receive(std::as_writable_bytes(std::span(reason)));
+  std::string text(size, '\0');
+  if (status.ok()) status = co_await Receive(std::as_writable_bytes(std::span(text)));
   if (!status.ok()) co_return status;
-  co_return Error{verdict[0] == kNotNow ? ErrorCode::kUnavailable : ErrorCode::kRefused, reason};
+  if (verdict[0] == kAcceptedBy) {
+    machine_ = std::move(text);
+    co_return status;
+  }
+  co_return Error{verdict[0] == kNotNow ? ErrorCode::kUnavailable : ErrorCode::kRefused, text};
 }
 
 void TlsChannel::Establish() {
   established_ = true;
   deadline_.cancel();
   peer_credential_ = tls_.Meet(*peer_);
-  if (protocol() == kProtocol) tls_.NoteLink(*peer_);
+  if (protocol() != kRevocationsProtocol) tls_.NoteLink(*peer_);
   intake_.ReadAhead(kBatchBytes);  // Only now, so that a stranger can't fill the buffer.
   SSL_set_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
 }

@@ -76,7 +76,7 @@ class RebuildTest : public StoreTest {
 TEST_F(RebuildTest, AStepCountsOnlyWithAVoteAndIsNotExportedUntilChosen) {
   ChooseUpTo(2);
   proto::AcceptorRecord record;
-  *record.mutable_accepted()->mutable_manifest() = Prepare();
+  record.mutable_accepted()->set_manifest(Prepare().SerializeAsString());
   EXPECT_THAT(Versions(), ElementsAre(0, 1, 2));
   store_->journal().SaveAcceptor(record.SerializeAsString(), true);
   EXPECT_THAT(Versions(), ElementsAre(0, 1, 2, 3));

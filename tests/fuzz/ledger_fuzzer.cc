@@ -7,13 +7,17 @@
 namespace headwater {
 namespace {
 
-void Offer(proto::Manifest& manifest, Ledger& ledger) {
-  // No fuzzer can guess a digest.
-  manifest.set_index(ledger.size() + 1);
-  *manifest.mutable_parent() = ToProto(ledger.head());
+void Offer(std::string bytes, Ledger& ledger) {
+  // No fuzzer can guess a digest. Fields that are appended take the place of earlier ones.
+  proto::Manifest place;
+  place.set_index(ledger.size() + 1);
+  *place.mutable_parent() = ToProto(ledger.head());
+  bytes += place.SerializeAsString();
+  const proto::Manifest manifest = ManifestOf(bytes);
   if (!ledger.Admits(manifest).ok()) return;
-  ledger.Append(manifest);
-  HW_CHECK(DigestOf(ledger.at(ledger.size())) == ledger.head());
+  ledger.Append(manifest, bytes);
+  HW_CHECK(*ledger.ReadBytes(ledger.size()) == bytes);
+  HW_CHECK(ledger.DigestAt(ledger.size()) == ledger.head());
   for (const proto::Judgement& judgement : manifest.judgements()) {
     HW_CHECK(ledger.Lookup(FromProto(judgement.delta())) ==
              (judgement.applied() ? Verdict::kApplied : Verdict::kRefusedStale));
@@ -28,6 +32,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::byte* data, std::size_t size) {
   headwater::proto::AgreementMessage::Entries entries;
   if (!entries.ParseFromArray(data, static_cast<int>(size))) return 0;
   headwater::Ledger ledger;
-  for (auto& manifest : *entries.mutable_manifests()) headwater::Offer(manifest, ledger);
+  for (const auto& manifest : entries.manifests()) headwater::Offer(manifest, ledger);
   return 0;
 }

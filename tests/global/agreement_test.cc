@@ -200,7 +200,7 @@ TEST(Agreement, APayloadThatComesAfterALaterPromiseGetsNoVote) {
   cluster.Run(1);
   proto::AcceptorRecord record;
   ASSERT_TRUE(record.ParseFromString(cluster.hub(2).disk.acceptor));
-  EXPECT_NE(ScriptedCluster::NameOf(record.accepted().manifest()), 7);
+  EXPECT_NE(ScriptedCluster::NameOf(ManifestOf(record.accepted().manifest())), 7);
 }
 
 TEST(Agreement, ANewLeaderFinishesWhatTheOldOneChoseInSecret) {
@@ -263,7 +263,9 @@ TEST(Agreement, IgnoresMessagesThatCannotBeRight) {
   Message huge = prepare;
   huge.set_crash_vector(1, ~std::uint64_t{0});
   Message stray = prepare;
-  stray.mutable_entries()->add_manifests()->set_index(2);
+  proto::Manifest second;
+  second.set_index(2);
+  stray.mutable_entries()->add_manifests(second.SerializeAsString());
   for (const Message& message : {short_vector, huge, stray, Message{}}) {
     cluster[1].OnMessage(2, message, cluster.now());
   }

@@ -138,7 +138,7 @@ Status ScriptedRun::Wish(RegionId region, proto::Wish::Kind kind, VersionNumber 
 }
 
 Digest ScriptedRun::CheckpointOf(VersionNumber version) const {
-  return DigestOf(chosen_.at(chosen_.IndexOf(version)));
+  return chosen_.DigestAt(chosen_.IndexOf(version));
 }
 
 bool ScriptedRun::Holds(RegionId region, VersionNumber version) {

@@ -1,6 +1,7 @@
 #include "hub/copies/stripe_copy.h"
 
 #include "base/convert.h"
+#include "base/digest.h"
 #include "base/try.h"
 #include "store/fixture.h"
 
@@ -34,7 +35,7 @@ std::vector<std::string> Entries(std::uint64_t count, std::uint64_t history = 1)
     proto::Grant& grant = *manifest.add_grants();
     grant.set_incarnation(manifest.index());
     grant.set_nonce(history);
-    parent = DigestOf(manifest);
+    parent = DigestOf(AsBytes(manifest.SerializeAsString()));
     entries.push_back(manifest.SerializeAsString());
   }
   return entries;

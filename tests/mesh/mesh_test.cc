@@ -417,7 +417,7 @@ TEST_F(MeshTest, SaysNoHelloToASiteOrAnUnknownRegion) {
     bool heard = false;
     const auto dial = [&]() -> asio::awaitable<void> {
       const auto channel =
-          co_await Channel::Dial(tls, config_.regions[0].machines[0].hub_address, 30s);
+          co_await Channel::DialAsHub(tls, config_.regions[0].machines[0].hub_address, 30s);
       wire::Frame frame;
       Bytes body;
       if (channel.ok()) co_await (*channel)->Read(frame, body);

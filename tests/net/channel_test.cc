@@ -131,6 +131,14 @@ TEST_F(ChannelTest, RefusesAnotherProtocolVersion) {
   ASSERT_FALSE(channel.ok());
   EXPECT_EQ(channel.error().code, ErrorCode::kRefused);
   EXPECT_THAT(channel.error().message, HasSubstr("protocol version"));
+  EXPECT_THAT(channel.error().message,
+              HasSubstr("the caller headwater/0, and the hub " + std::string(kSiteProtocol)));
+}
+
+TEST_F(ChannelTest, ASiteMayNotSpeakTheHubsProtocol) {
+  const auto channel = AwaitOn(io_, Channel::DialAsHub(site_, address_, 30s));
+  ASSERT_FALSE(channel.ok());
+  EXPECT_EQ(channel.error().code, ErrorCode::kRefused);
 }
 
 TEST_F(ChannelTest, ABadFrameClosesOnlyItsConnection) {

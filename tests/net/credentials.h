@@ -4,11 +4,12 @@
 #include <string>
 
 #include "net/openssl.h"
+#include "net/protocols.h"
 #include "net/tls.h"
 
 namespace headwater {
 
-inline void OfferProtocol(SSL& ssl, std::string_view protocol = kProtocol) {
+inline void OfferProtocol(SSL& ssl, std::string_view protocol = kSiteProtocol) {
   const std::string offer = std::string(1, static_cast<char>(protocol.size())).append(protocol);
   SSL_set_alpn_protos(&ssl, Unsigned(offer), offer.size());
 }

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/convert.h"
+#include "base/digest.h"
 #include "ledger/parts.h"
 #include "sim/cluster.h"
 #include "sim/ledger_checker.h"
@@ -248,7 +249,8 @@ class HubCluster : public Cluster {
     const Ledger& ledger = ledger_checker_.chosen();
     for (std::uint64_t versions = ledger.tip().versions; versions > 0; --versions) {
       const proto::Manifest manifest = ledger.at(ledger.IndexOf(versions - 1));
-      if (disk.HoldsSealed(DigestOf(manifest), stripe)) return true;  // Its checkpoint.
+      if (disk.HoldsSealed(DigestOf(AsBytes(manifest.SerializeAsString())), stripe))
+        return true;  // Its checkpoint.
       const proto::PayloadRef part = PartOf(manifest.payload(), stripe);
       const auto step = disk.stripes.at(stripe).find(FromProto(part.name()));
       if (step == disk.stripes.at(stripe).end()) return false;

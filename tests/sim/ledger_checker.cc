@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/digest.h"
+
 namespace headwater::sim {
 
 LedgerChecker::LedgerChecker(World& world, Rebuilds rebuilds)
@@ -108,7 +110,7 @@ bool LedgerChecker::HasNewestManifest(const Disk& disk) const {
   if (size >= chosen_.size()) return true;
   proto::AcceptorRecord record;
   return size + 1 == chosen_.size() && record.ParseFromString(disk.journal.acceptor) &&
-         DigestOf(record.accepted().manifest()) == chosen_.head();
+         DigestOf(AsBytes(record.accepted().manifest())) == chosen_.head();
 }
 
 }  // namespace headwater::sim

@@ -128,7 +128,7 @@ Status ReadLedger(const ClusterFolder& cluster, const Path& out, OldHub& hub) {
   }
   const std::vector<std::string> elsewhere = LedgerElsewhere(cluster, out, hub.manifests);
   hub.entries_elsewhere = elsewhere.size();
-  const proto::Manifest& vote = record.accepted().manifest();
+  const proto::Manifest vote = ManifestOf(record.accepted().manifest());
   if (!vote.has_payload() || !hub.ledger.Admits(vote).ok()) return {};
   proto::Manifest chosen;
   if (elsewhere.size() <= hub.manifests.size() ||
@@ -137,7 +137,7 @@ Status ReadLedger(const ClusterFolder& cluster, const Path& out, OldHub& hub) {
         fmt::format("the hub stopped while version {} was being chosen", vote.version()));
   }
   hub.manifests.push_back(elsewhere[hub.manifests.size()]);
-  hub.ledger.Append(chosen);
+  hub.ledger.Append(chosen, hub.manifests.back());
   return {};
 }
 

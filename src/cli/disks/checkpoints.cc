@@ -7,7 +7,7 @@
 namespace headwater {
 
 Digest CheckpointName(const Ledger& ledger, VersionNumber version) {
-  return DigestOf(ledger.at(ledger.IndexOf(version)));
+  return ledger.DigestAt(ledger.IndexOf(version));
 }
 
 bool DiffersFromLedger(const Ledger& ledger, const DiskOwner& owner, VersionNumber version,

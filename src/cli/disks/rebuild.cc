@@ -126,8 +126,9 @@ class Rebuilder {
     proto::AcceptorRecord record;
     if (!record.ParseFromString(acceptor)) {
       result_.problems.emplace_back("the acceptor's record is malformed");
-    } else if (ledger_.Admits(record.accepted().manifest()).ok()) {
-      ledger_.Append(record.accepted().manifest());
+    } else if (const proto::Manifest vote = ManifestOf(record.accepted().manifest());
+               ledger_.Admits(vote).ok()) {
+      ledger_.Append(vote, record.accepted().manifest());
     }
   }
 

@@ -4,7 +4,7 @@
 
 #include "base/digest.h"
 #include "net/coroutines.h"
-#include "net/other_protocol.h"
+#include "net/protocols.h"
 
 namespace headwater {
 namespace {
@@ -45,7 +45,7 @@ asio::awaitable<void> HubDialer::Dial(std::string address, std::uint64_t search)
   Result<std::shared_ptr<Channel>> channel = co_await Channel::Dial(tls_, address, timeout_);
   if (search != searches_) co_return;
   if (!channel.ok() &&
-      (!book_.given(address) || (searches_ > 0 && IsOtherProtocol(channel.error())))) {
+      (!book_.given(address) || (searches_ > 0 && IsOtherProtocol(channel.error().message)))) {
     channel = Error{ErrorCode::kUnavailable, channel.error().message};
   }
   outcomes_.push_back({std::move(address), std::move(channel)});

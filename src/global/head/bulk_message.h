@@ -1,6 +1,7 @@
 // Carries a large message between heads as a parcel, so that it waits behind live traffic.
 #pragma once
 
+#include "ledger/manifest_bytes.h"
 #include "mesh/wan.h"
 #include "proto/global.pb.h"
 
@@ -11,8 +12,9 @@ inline Parcel BulkParcel(const proto::HubMessage& message) {
   // With its first index in the header, a batch that is asked for twice is on its way only once.
   proto::ParcelHeader header;
   header.set_for_head(true);
-  header.set_shard(static_cast<std::uint32_t>(
-      entries.manifests().empty() ? entries.stored_from() : entries.manifests(0).index()));
+  header.set_shard(static_cast<std::uint32_t>(entries.manifests().empty()
+                                                  ? entries.stored_from()
+                                                  : ManifestOf(entries.manifests(0)).index()));
   return {.header = header.SerializeAsString(),
           .body = MakeBlob(CopyBytes(AsBytes(message.SerializeAsString()))),
           .lane = Lane::kCatchUp,

@@ -1,6 +1,7 @@
 #include "global/head/step_feed.h"
 
 #include "base/convert.h"
+#include "base/digest.h"
 #include "ledger/parts.h"
 
 namespace headwater {
@@ -43,11 +44,12 @@ void StepFeed::AddTo(std::span<proto::StripeOrders> batch) {
       owed_[version].insert(stripe);
   }
   std::erase_if(owed_, [&](const auto& owed) {
-    const Result<proto::Manifest> manifest = ledger.Read(ledger.IndexOf(owed.first));
-    if (!manifest.ok()) return false;
-    const proto::Digest digest = ToProto(DigestOf(*manifest));
+    const Result<std::string> bytes = ledger.ReadBytes(ledger.IndexOf(owed.first));
+    if (!bytes.ok()) return false;
+    const proto::Manifest manifest = ManifestOf(*bytes);
+    const proto::Digest digest = ToProto(DigestOf(AsBytes(*bytes)));
     for (const StripeId stripe : owed.second)
-      *batch[stripe].add_steps() = StepOf(*manifest, digest, stripe, context_.config.stripes);
+      *batch[stripe].add_steps() = StepOf(manifest, digest, stripe, context_.config.stripes);
     return true;
   });
   lacks_entry_ = !owed_.empty();

@@ -1,15 +1,11 @@
 #include "hub/copies/ledger_copy.h"
 
+#include "base/digest.h"
 #include "base/try.h"
 #include "store/disk_journal.h"
 
 namespace headwater {
 namespace {
-
-proto::Manifest Parsed(const std::string& bytes) {
-  proto::Manifest manifest;
-  return manifest.ParseFromString(bytes) ? manifest : proto::Manifest();
-}
 
 Status MoveChapters(FileSystem& files, const Path& from, const Path& to) {
   const auto names = files.List(from);
@@ -44,7 +40,7 @@ Status LedgerCopy::Append(std::span<const std::string> manifests) {
   if (manifests.empty()) return {};
   LedgerTip tip = ledger_.tip();
   for (const std::string& bytes : manifests) {
-    Result<LedgerTip> next = tip.After(Parsed(bytes));
+    Result<LedgerTip> next = tip.After(ManifestOf(bytes), DigestOf(AsBytes(bytes)));
     if (!next.ok()) return Error{ErrorCode::kCorrupt, next.error().message};
     tip = *std::move(next);
   }
@@ -54,7 +50,7 @@ Status LedgerCopy::Append(std::span<const std::string> manifests) {
 }
 
 bool LedgerCopy::MayBeginWith(const std::string& manifest) const {
-  return size() == 0 || DigestOf(Parsed(manifest)) == ledger_.origin();
+  return size() == 0 || DigestOf(AsBytes(manifest)) == ledger_.origin();
 }
 
 // A crash between any two writes leaves what a head leaves that dies while it learns entries.

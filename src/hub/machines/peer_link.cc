@@ -33,7 +33,7 @@ std::shared_ptr<PeerLink> PeerLink::Accept(asio::io_context& io, const TlsContex
 }
 
 asio::awaitable<void> PeerLink::Connect(std::shared_ptr<FrameLoop> /*self*/, std::string address) {
-  const auto channel = co_await Channel::Dial(tls_, std::move(address), silence_);
+  const auto channel = co_await Channel::DialAsHub(tls_, std::move(address), silence_);
   if (channel.ok()) {
     Begin(*channel);
   } else {

@@ -1,0 +1,25 @@
+// The names that a dialer offers in its TLS handshake. A build speaks one number of each.
+#pragma once
+
+#include <string_view>
+
+namespace headwater {
+
+// Raise a number with any change to its messages that an older build would misread.
+// Sites, readers and commands speak the first, at a site_address.
+inline constexpr std::string_view kSiteProtocol = "headwater/5";
+// Hubs' machines speak this one, at a hub_address or a peer_address.
+inline constexpr std::string_view kHubProtocol = "headwater-hubs/5";
+inline constexpr std::string_view kRevocationsProtocol = "headwater-revocations/1";
+// Every release's names begin so.
+inline constexpr std::string_view kAnyProtocol = "headwater";
+
+// A dial's one refusal that needs no credential behind it: any HTTPS server may answer so.
+inline constexpr std::string_view kOtherProtocol =
+    "the two sides speak different protocol versions";
+
+inline bool IsOtherProtocol(std::string_view failure) {
+  return failure.find(kOtherProtocol) != std::string_view::npos;
+}
+
+}  // namespace headwater
