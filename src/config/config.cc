@@ -19,7 +19,6 @@ using toml_input::Section;
 
 constexpr std::size_t kMaxFileBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxKeyDots = 10'000;
-constexpr std::size_t kMaxReplicas = 8;
 constexpr std::size_t kMaxNameBytes = 63;
 constexpr std::size_t kMaxAddressBytes = 260;
 
@@ -187,7 +186,7 @@ RegionConfig ReadRegion(const toml::table& table, std::uint32_t stripes, Mistake
     return section.Get<bool>(key, "true or false", [](bool) { return true; });
   };
   RegionConfig region{.name = section.Require<std::string>("name", NameRule(), IsName),
-                      .replica = flag("replica").value_or(taken.names.size() < kMaxReplicas),
+                      .replica = flag("replica").value_or(taken.names.size() < kMaxVoters),
                       .removed = flag("removed").value_or(false)};
   if (!taken.names.insert(region.name).second)
     section.Refuse("name", "unlike every other region's");
@@ -232,11 +231,11 @@ void ReadRegions(const Section& top, Mistake& mistake, ClusterConfig& config) {
     config.regions.push_back(ReadRegion(*table.as_table(), config.stripes, mistake, taken));
   }
   CheckBudgets(*node->as_array(), config, mistake);
-  if (const std::size_t count = config.replicas().size(); count == 0 || count > kMaxReplicas) {
+  if (const std::size_t count = config.replicas().size(); count == 0 || count > kMaxVoters) {
     mistake.Note(node->source(),
                  fmt::format("{0} regions are replicas, and 1 to {1} must be; the first {1} are by "
                              "default, so set replica = {2} on some",
-                             count, kMaxReplicas, count == 0));
+                             count, kMaxVoters, count == 0));
   }
 }
 

@@ -11,6 +11,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "config/voters.h"
 #include "headwater/result.h"
 #include "headwater/types.h"
 
@@ -47,8 +48,8 @@ struct RegionConfig {
   std::string name;
   // Machine m < K begins as stripe m and the rest as spares, but any may come to hold any stripe.
   std::vector<MachineConfig> machines;
-  bool replica = true;
-  bool removed = false;      // Has left the run, and keeps its place. Never a replica.
+  bool replica = true;       // Whether it votes when the run begins.
+  bool removed = false;      // Has left the run, and keeps its place.
   double budget_mbit_s = 0;  // Wire bytes that the hub may put on its WAN link, each way.
   SiteCaps caps;
 };
@@ -112,6 +113,12 @@ struct ClusterConfig {
       if (regions[region].replica) out.push_back(region);
     }
     return out;
+  }
+
+  // Not from the file: the newest set that a hub knows of, once the ledger has changed the voters.
+  Voters later_voters;
+  [[nodiscard]] Voters voters() const {
+    return later_voters.changes > 0 ? later_voters : Voters::Of(replicas());
   }
 };
 
