@@ -67,12 +67,14 @@ struct Restore {
   double undone_steps = 0;    // Of Progress::steps, those that the model no longer holds.
 };
 
-// How far the run has come, counting only work in acknowledged versions. No restore lowers it.
+// How far the run has come, counting only work in acknowledged versions.
 struct Progress {
   double steps = 0;  // Optimizer steps of a typical site.
   std::uint64_t tokens = 0;
   Restore restore;
   Unit unit = Unit::kUnknown;  // Of `tokens`. The first work in a version sets it.
+  // How often steps and tokens were taken back, by `restore --rewind` or a start from a backup.
+  std::uint32_t rewinds = 0;
 };
 
 enum class DType {

@@ -267,7 +267,7 @@ void BindState(nb::class_<PythonSite>& site) {
     const Progress progress = self.site()->progress();
     return std::tuple(progress.steps, progress.tokens, std::string(NameOf(progress.unit)),
                       progress.restore.version, progress.restore.from,
-                      progress.restore.undone_steps);
+                      progress.restore.undone_steps, progress.rewinds);
   });
   site.def(
       "next_event", [](PythonSite& self) { return self.events().Next(); },

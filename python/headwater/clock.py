@@ -9,11 +9,12 @@ KEPT_READINGS = 16
 
 
 class Reading(NamedTuple):
-    """All three are in the units of one schedule."""
+    """The first three are in the units of one schedule."""
 
     run: float  # What acknowledged versions hold.
     own: float  # What this site has done since it joined.
     judged: float  # The part of that whose fate is known.
+    rewinds: int = 0  # As in Progress.
 
     @property
     def likely(self) -> float:
@@ -52,8 +53,12 @@ def lead_of(
         return 0
     alike = [each for each in saved if (each.length, each.start) == (length, start)]
     noted = schedule.noted or (alike[0] if len({each.ahead for each in alike}) == 1 else None)
-    # A run never goes back, so a note from further on is another run's.
-    if noted and (noted.length, noted.start) == (length, start) and noted.run <= now.run:
+    # Unless the run has gone back, a note from further on is another run's.
+    if (
+        noted
+        and (noted.length, noted.start) == (length, start)
+        and (noted.run <= now.run or now.rewinds)
+    ):
         return noted.ahead
     return max(0.0, schedule.step * length - now.likely)
 
@@ -67,12 +72,17 @@ class Clock:
 
     def __init__(self, now: Reading, lead: float) -> None:
         self.lead = lead
+        self._set(now)
+
+    def _set(self, now: Reading) -> None:
         self._position = now.likely
         self._own = now.own
         self._versions = deque([now], maxlen=KEPT_READINGS)
 
     def read(self, now: Reading) -> float:
-        """It never goes back."""
+        """It goes back only if the run does."""
+        if now.rewinds != self._versions[-1].rewinds:
+            self._set(now)
         if now.run != self._versions[-1].run:
             self._versions.append(now)
         least, most = self._bounds(now)

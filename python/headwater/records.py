@@ -23,10 +23,12 @@ class Progress:
     steps: int  # Optimizer steps of a typical site.
     tokens: int  # Of all sites, in the run's unit.
     unit: str | None = None  # "tokens", "samples" or "steps". The first work in a version sets it.
-    # The last `headwater restore`, which lowers none of the above. All zero if there was none.
+    # The last `headwater restore`. All zero if there was none.
     restored_at: int = 0  # The version that it made,
     restored_from: int = 0  # with the weights of this one.
     undone_steps: int = 0  # Of `steps`, those that the model no longer holds.
+    # How often steps and tokens were taken back, by `restore --rewind` or a start from a backup.
+    rewinds: int = 0
 
 
 @dataclass(frozen=True)

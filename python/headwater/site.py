@@ -120,9 +120,9 @@ class Site:
         """Where a late or restarted site should put its schedule and its data."""
         if self._final:
             return self._final[1]
-        steps, tokens, unit, restored_at, restored_from, undone = self._native.progress()
+        steps, tokens, unit, restored_at, restored_from, undone, rewinds = self._native.progress()
         return Progress(
-            round(steps), tokens, unit or None, restored_at, restored_from, round(undone)
+            round(steps), tokens, unit or None, restored_at, restored_from, round(undone), rewinds
         )
 
     @property
@@ -346,7 +346,8 @@ class Site:
         progress = self.progress
         run = progress.steps if tokens is None else progress.tokens
         each = 1 if tokens is None else self._tokens / max(1, self._steps)
-        now = Reading(run - start, each * self._steps, each * self._pump.judged_steps)
+        own, judged = each * self._steps, each * self._pump.judged_steps
+        now = Reading(run - start, own, judged, progress.rewinds)
         key = schedule, steps, tokens, start
         if key not in self._clocks:
             lead = lead_of(schedule, now, length, start, self._settings.leads)

@@ -286,10 +286,13 @@ Result<ClusterConfig> ParseClusterConfig(std::string_view text, const std::strin
   }
   ClusterConfig config;
   const Section top(table, "the top level", mistake,
-                    {"run", "first_weights", "promises", "hub", "region"});
+                    {"run", "first_weights", "backup", "promises", "hub", "region"});
   config.run = top.Require<std::string>("run", NameRule(), IsName);
   Set(config.first_weights,
       top.Get<std::string>("first_weights", "the 32 hex digits that `headwater init --from` wrote",
+                           IsDigest));
+  Set(config.backup,
+      top.Get<std::string>("backup", "the 32 hex digits that `headwater init --from-backup` wrote",
                            IsDigest));
   ReadPromises(top.Table("promises"), mistake, config);
   ReadHub(top.Table("hub"), mistake, config);

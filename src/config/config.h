@@ -79,6 +79,9 @@ struct ClusterConfig {
   std::vector<RegionConfig> regions;
   // The digest of the file that version 0 must be. Empty if a site gives version 0.
   std::string first_weights;
+  // The digest of the backup that version 0 must be. `first_weights` then gives only frozen
+  // tensors.
+  std::string backup;
 
   std::uint64_t max_staleness = 4;             // S.
   Duration silence = std::chrono::seconds(5);  // T.

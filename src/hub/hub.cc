@@ -8,6 +8,7 @@
 #include <thread>
 #include <variant>
 
+#include "base/digest.h"
 #include "base/try.h"
 #include "hub/background_log.h"
 #include "hub/copies/keeper.h"
@@ -345,13 +346,20 @@ class Machine final : public Hub {
   std::jthread lender_;
 };
 
+// A run from a backup may keep the name and the authority of the run before it.
+DiskOrigin OriginOf(const HubOptions& options) {
+  const Digest authority = options.tls.authority();
+  if (options.config.backup.empty()) return {authority, options.restarts};
+  return {DigestOfParts(std::array{authority, DigestOf(AsBytes(options.config.backup))}),
+          options.restarts};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Hub>> Hub::Start(HubOptions options) {
   auto files = std::make_unique<WatchedFiles>(FileSystem::Real());
-  auto disk =
-      MachineDisk::Open(options.config, options.self, options.machine, options.data_dir,
-                        options.runtime_dir, *files, {options.tls.authority(), options.restarts});
+  auto disk = MachineDisk::Open(options.config, options.self, options.machine, options.data_dir,
+                                options.runtime_dir, *files, OriginOf(options));
   HW_TRY(disk);
   NoteExpected(FileSystem::Real(), options.data_dir / kClaimFile);
   std::error_code ignored;

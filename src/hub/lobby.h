@@ -60,8 +60,7 @@ class Lobby final : private HubView, private StripeView, private regional::SiteC
   [[nodiscard]] StripeId stripe() const override { return assignment_.stripe; }
   [[nodiscard]] std::vector<std::string> addresses() const override { return {}; }
   Result<std::vector<TensorSpec>> Tensors() override { return NotReady(); }
-  Status ReadWeights(std::uint64_t /*version*/, std::uint64_t /*skip*/,
-                     const Sink& /*take*/) override {
+  Status ReadValues(const proto::Question::Pull& /*pull*/, const Sink& /*take*/) override {
     return NotReady();
   }
 

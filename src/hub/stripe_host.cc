@@ -269,24 +269,28 @@ void StripeHost::Post(Queue queue, std::function<void()> job, std::function<void
              });
 }
 
-Status StripeHost::ReadWeights(std::uint64_t version, std::uint64_t skip, const Sink& take) {
-  const auto recipe = Ask([this, version] { return stripe_->versions().Open(version); });
+Status StripeHost::ReadValues(const proto::Question::Pull& pull, const Sink& take) {
+  const auto recipe =
+      Ask([this, version = pull.version()] { return stripe_->versions().Open(version); });
   HW_TRY(recipe);
   const Layout& layout = *(*recipe)->layout;
+  const Vectors vectors = pull.momentum() ? Vectors::kBoth : Vectors::kWeights;
+  const std::uint64_t skip = std::min(pull.skip(), 2 * layout.values()) * sizeof(float);
   std::uint32_t shard = 0;
-  while (shard < layout.shards() && layout.shard(shard).end() <= skip) ++shard;
+  while (shard < layout.shards() && ShardBytes(layout.shard(shard).end(), vectors) <= skip) ++shard;
   while (shard < layout.shards()) {
     const auto promise = std::make_shared<std::promise<Result<Shards>>>();
-    Control([this, recipe = *recipe, shard, promise] {
-      stripe_->versions().Read(recipe, shard, Vectors::kWeights, [promise](Result<Shards> read) {
+    Control([this, recipe = *recipe, shard, vectors, promise] {
+      stripe_->versions().Read(recipe, shard, vectors, [promise](Result<Shards> read) {
         promise->set_value(std::move(read));
       });
     });
     const Result<Shards> read = Await(promise->get_future());
     HW_TRY(read);
     for (const Blob& bytes : *read) {
-      const std::uint64_t skipped = skip - std::min(skip, layout.shard(shard++).first);
-      HW_TRY(take(ByteView(*bytes).subspan(skipped * sizeof(float))));
+      const std::uint64_t before = ShardBytes(layout.shard(shard++).first, vectors);
+      const ByteView values = ByteView(*bytes).subspan(skip - std::min(skip, before));
+      HW_TRY(pull.on_budget() ? reader_budget_.Send(*mesh_, values, take) : take(values));
     }
   }
   return {};

@@ -13,6 +13,7 @@
 #include "hub/copies/lender.h"
 #include "hub/life/ending.h"
 #include "hub/machines/assignment.h"
+#include "hub/reader_budget.h"
 #include "hub/stop_limit.h"
 #include "mesh/mesh.h"
 #include "region/stripe_service.h"
@@ -117,7 +118,7 @@ class StripeHost : private Jobs, private StripeView {
   void Post(Queue queue, std::function<void()> job, std::function<void()> done) override;
   [[nodiscard]] StripeId stripe() const override { return assignment_.stripe; }
   [[nodiscard]] std::vector<std::string> addresses() const override;
-  Status ReadWeights(std::uint64_t version, std::uint64_t skip, const Sink& take) override;
+  Status ReadValues(const proto::Question::Pull& pull, const Sink& take) override;
 
   // Fails if the control thread stalls first, or the shift ends.
   template <typename Answer>
@@ -162,6 +163,7 @@ class StripeHost : private Jobs, private StripeView {
   std::thread control_thread_;
   std::deque<asio::thread_pool> queues_;  // One thread each.
   std::unique_ptr<ReaderService> readers_;
+  ReaderBudget reader_budget_;
   std::unique_ptr<Mesh> mesh_;
   std::unique_ptr<regional::StripeService> sites_;
   std::unique_ptr<Stripe> stripe_;

@@ -56,6 +56,7 @@ void LedgerState::Take(const proto::Manifest& manifest, const Digest& digest) {
     attested[version.number()] = FromProto(version.digest());
   if (manifest.has_model()) {
     model = manifest.model();
+    if (manifest.has_legacy()) later_constants = manifest.constants();
   } else if (manifest.has_constants() && tip.versions > 0) {
     later_constants.MergeFrom(manifest.constants());
   }
@@ -70,7 +71,13 @@ LedgerIndex LedgerState::IndexOf(VersionNumber version) const {
 
 Progress After(Progress progress, const proto::Manifest& manifest) {
   if (!manifest.has_payload()) return progress;
+  if (manifest.has_legacy()) return FromProto(manifest.legacy().progress());
   progress.steps += manifest.steps();
+  if (manifest.restore().has_rewind()) {
+    progress.steps = manifest.restore().rewind().steps();
+    progress.tokens = manifest.restore().rewind().tokens();
+    ++progress.rewinds;
+  }
   if (manifest.has_restore()) {
     progress.restore = {manifest.version(), manifest.restore().from(),
                         progress.steps - manifest.restore().steps()};

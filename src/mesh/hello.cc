@@ -49,9 +49,8 @@ wire::Hello HelloFor(const ClusterConfig& config) {
   hello.set_max_staleness(config.max_staleness);
   hello.set_own_rule(!config.whitens());
   hello.set_last_stripe(config.stripes - 1);
-  if (!config.first_weights.empty()) {
-    hello.set_first_weights(
-        static_cast<std::uint32_t>(DigestOf(AsBytes(config.first_weights)).low));
+  if (const std::string start = config.first_weights + config.backup; !start.empty()) {
+    hello.set_first_weights(static_cast<std::uint32_t>(DigestOf(AsBytes(start)).low));
   }
   return hello;
 }
@@ -66,7 +65,9 @@ std::string Conflict(const ClusterConfig& config, const wire::Hello& theirs) {
     conflict = ReplicasConflict(config, theirs);
   }
   if (!conflict.empty()) return conflict;
-  if (theirs.first_weights() != ours.first_weights()) return "its first_weights is not ours";
+  if (theirs.first_weights() != ours.first_weights()) {
+    return fmt::format("its {} is not ours", config.backup.empty() ? "first_weights" : "backup");
+  }
   if (theirs.max_staleness() != ours.max_staleness()) {
     return fmt::format("its max_staleness is {}, and ours is {}", theirs.max_staleness(),
                        ours.max_staleness());

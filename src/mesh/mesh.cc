@@ -81,6 +81,7 @@ class SocketMesh final : public Mesh {
 
   void Cancel(std::uint64_t group) override { Submit(group); }
   void SetShare(double share) override { Submit(Sessions::Share{share}); }
+  void Charge(double bytes) override { Submit(Sessions::Charge{bytes}); }
   void SetRank(std::uint64_t rank) override { Submit(Sessions::Rank{rank}); }
 
   [[nodiscard]] LinkState link() const override {

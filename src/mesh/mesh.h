@@ -42,6 +42,9 @@ class Mesh : public Wan {
   // higher one, has this stripe's session at any peer.
   virtual void SetRank(std::uint64_t rank) = 0;
 
+  // Takes bytes that leave the region by another way out of what the mesh may send.
+  virtual void Charge(double bytes) = 0;
+
   // At most a tenth of a second old. It never waits for the network.
   [[nodiscard]] virtual MeshReport report() const = 0;
 };

@@ -22,12 +22,15 @@ class Sessions final : private Carrier {
   struct Share {
     double of_budget = 0;
   };
+  struct Charge {
+    double bytes = 0;
+  };
   struct Rank {
     std::uint64_t value = 0;  // As in Mesh::SetRank.
   };
-  // An item to send, a group to cancel, or a new share, rank or cluster file.
+  // An item to send, a group to cancel, a charge, or a new share, rank or cluster file.
   using Request =
-      std::variant<Item, std::uint64_t, Share, Rank, std::shared_ptr<const ClusterConfig>>;
+      std::variant<Item, std::uint64_t, Charge, Share, Rank, std::shared_ptr<const ClusterConfig>>;
 
   struct Outputs {
     std::function<void(Item)> on_item;

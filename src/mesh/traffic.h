@@ -53,6 +53,7 @@ class Traffic {
   void SetShare(double share);
   // As in Mesh.
   void SetRank(std::uint64_t rank) { rank_ = rank; }
+  void Charge(double bytes) { egress_.Spend(bytes); }
   // Finds out whether the peer still answers, and its rank.
   void CheckOn(RegionId peer);
 

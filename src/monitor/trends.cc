@@ -77,6 +77,8 @@ void Trends::NoteVersion(const HubStatus& status, Instant now) {
   if (arrivals_.size() >= 2 && IsOverdue(ToSeconds(now - arrivals_.back().at), rates().period_s)) {
     arrivals_.clear();
   }
+  if (std::exchange(rewinds_, status.progress.rewinds) != status.progress.rewinds)
+    arrivals_.clear();
   arrivals_.push_back({now, *version_, status.progress.tokens});
   while (arrivals_.size() > kFewestArrivals && now - arrivals_.front().at > kTokenWindow) {
     arrivals_.pop_front();

@@ -58,6 +58,7 @@ class Trends {
   [[nodiscard]] double RateOf(std::uint64_t Point::*counter, Duration window) const;
 
   std::deque<Point> points_;
+  std::uint32_t rewinds_ = 0;
   std::deque<Arrival> arrivals_;
   std::optional<std::uint64_t> version_;
   std::map<std::string, std::pair<std::uint64_t, std::uint64_t>>

@@ -101,7 +101,8 @@ Status CheckPlace(const Path& folder, const DiskOwner& found, const DiskOwner& w
              found.origin.authority != Digest() && wanted.origin.authority != Digest()) {
     cause = fmt::format(
         "is from another run that was also named {:?}: another `headwater init` made its "
-        "credentials. Move that folder away, or give this hub another with --data",
+        "credentials, or only one began from this backup. Move that folder away, or give this hub "
+        "another with --data",
         found.run);
   } else if (found.origin.restarts < wanted.origin.restarts) {
     cause = kOfAnEarlierStart;

@@ -37,7 +37,9 @@ class FakeHub final : public HubView {
       for (const Process& process : hub.processes) all.push_back(process.address());
       return all;
     }
-    Status ReadWeights(std::uint64_t version, std::uint64_t skip, const Sink& take) override {
+    Status ReadValues(const proto::Question::Pull& pull, const Sink& take) override {
+      const std::uint64_t version = pull.version();
+      const std::uint64_t skip = pull.skip();
       if (on_pull) on_pull(skip);
       if (version < oldest) return Error{ErrorCode::kNotFound, "it is gone"};
       const auto stripes = static_cast<std::uint32_t>(hub.processes.size());

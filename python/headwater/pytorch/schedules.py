@@ -8,7 +8,13 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 import torch
-from torch.optim.lr_scheduler import ChainedScheduler, LRScheduler, ReduceLROnPlateau
+from torch.optim.lr_scheduler import (
+    ChainedScheduler,
+    CosineAnnealingWarmRestarts,
+    LRScheduler,
+    ReduceLROnPlateau,
+    SequentialLR,
+)
 
 from headwater.clock import Lead
 from headwater.errors import HeadwaterError
@@ -29,6 +35,7 @@ class Schedulers:
         self._undo: State = []  # Of the schedulers.
         self._undo_groups: State = []
         self._undo_step = math.inf
+        self._run_went_back = False
 
     @property
     def step(self) -> int:
@@ -40,6 +47,8 @@ class Schedulers:
         return next((Lead(*note) for note in notes if note), None)
 
     def note(self, lead: Lead) -> None:
+        if (earlier := self.noted) and lead.run < earlier.run and lead.ahead == earlier.ahead:
+            self._run_went_back = True
         for each, _ in self._each:
             vars(each)[LEAD_KEY] = tuple(lead)  # torch.load takes no class of ours.
 
@@ -47,13 +56,22 @@ class Schedulers:
         """A scheduler can't step backwards, so one that is ahead gets its earlier state back."""
         with warnings.catch_warnings():
             warnings.filterwarnings("ignore", "Detected call of `lr_scheduler.step")
-            if self.step > max(step, self._undo_step):
+            if self._run_went_back and min(self.step, self._undo_step) > step:
+                self._start_again()
+            elif self.step > max(step, self._undo_step):
                 _restore(self._undo + self._undo_groups + self._changes_by_loop())
             for scheduler, stride in self._each:
                 for _ in range(_count(scheduler), min(step * stride, _last_step(scheduler))):
                     _step(scheduler)
         self._undo, self._undo_groups = self._state()
         self._undo_step = self.step
+
+    def _start_again(self) -> None:
+        self._run_went_back = False
+        groups = _groups_of(self._all_parts())
+        _restore([(group, {"lr": group.get("initial_lr", group["lr"])}) for group in groups])
+        for scheduler, _ in self._each:
+            _restart(scheduler)
 
     def _changes_by_loop(self) -> State:
         """What the loop has set since the last call, without the schedulers' step."""
@@ -196,6 +214,24 @@ def _stride_of(wrapper: Any) -> int:
     return int(AcceleratorState().num_processes)
 
 
+def _restart(scheduler: Any, *outer: object) -> None:
+    """Goes to step 0 in the way that the constructors did, inner schedulers first."""
+    inner = _inner(scheduler, *outer)
+    if isinstance(scheduler, SequentialLR):
+        for part in _parts(scheduler):
+            part.last_epoch = -1
+        scheduler.last_epoch = 0
+        inner = inner[:1]  # It starts each later one at its milestone.
+    for each in inner:
+        _restart(each, scheduler, *outer)
+    if isinstance(scheduler, SequentialLR | ChainedScheduler):
+        return
+    scheduler.last_epoch = -1
+    if isinstance(scheduler, CosineAnnealingWarmRestarts):
+        scheduler.T_i, scheduler.T_cur = scheduler.T_0, -1
+    getattr(scheduler, "_initial_step", scheduler.step)()
+
+
 def _step(scheduler: Any) -> None:
     """One that has ended may stop counting. Any other would be stepped again at every call."""
 
@@ -218,10 +254,14 @@ def _step(scheduler: Any) -> None:
 def _parts(scheduler: Any, *outer: object) -> Iterator[Any]:
     """With those that it hands its steps to."""
     yield scheduler
+    for each in _inner(scheduler, *outer):
+        yield from _parts(each, scheduler, *outer)
+
+
+def _inner(scheduler: Any, *outer: object) -> list[Any]:
     held = [each for each in vars(scheduler).values() if isinstance(each, LRScheduler)]
-    for each in [*getattr(scheduler, "_schedulers", ()), *held]:
-        if each not in (scheduler, *outer):
-            yield from _parts(each, scheduler, *outer)
+    listed = getattr(scheduler, "_schedulers", ())
+    return [each for each in [*listed, *held] if each not in (scheduler, *outer)]
 
 
 def _groups_of(parts: list[Any]) -> list[Values]:

@@ -23,6 +23,7 @@ struct Arguments : ReaderArguments {
   std::uint64_t version = 0;
   double wait_s = 600;
   bool json = false;
+  bool rewind = false;
 };
 
 const Entry* Find(const proto::History& history, std::uint64_t version) {
@@ -232,6 +233,7 @@ Status RunRestore(const Arguments& arguments) {
   const auto before = (*desk)->ListCurrent();
   HW_TRY(before);
   proto::Wish wish = WishFor(proto::Wish::RESTORE, arguments.version);
+  wish.set_rewind(arguments.rewind);
   wish.set_restored_at(before->progress().restored_at());
   const auto after = (*desk)->Until(wish, [&](const proto::History& history) {
     const std::uint64_t made = history.progress().restored_at();
@@ -239,7 +241,8 @@ Status RunRestore(const Arguments& arguments) {
   });
   HW_TRY(after);
   const Restore restore = FromProto(after->progress()).restore;
-  if (restore.from != arguments.version) {
+  const bool rewound = after->progress().rewinds() != before->progress().rewinds();
+  if (restore.from != arguments.version || (arguments.rewind && !rewound)) {
     return Error{ErrorCode::kRefused,
                  fmt::format("another restore came first: version {} restored version {}",
                              restore.version, restore.from)};
@@ -247,15 +250,18 @@ Status RunRestore(const Arguments& arguments) {
   fmt::print(
       "Version {} has the weights and momentum of version {}. To undo that, restore version {}.\n",
       restore.version, restore.from, after->undo());
+  if (rewound)
+    fmt::print("The run counts its steps and tokens from version {} again.\n", restore.from);
   return {};
 }
 
-void AddChange(CommandLine& line, const char* name, Status (*run)(const Arguments&),
-               const char* meaning) {
+std::pair<Command, Arguments&> AddChange(CommandLine& line, const char* name,
+                                         Status (*run)(const Arguments&), const char* meaning) {
   auto [command, arguments] = line.Add(name, run, meaning, "my-run 32");
   arguments.AddTo(command);
   command.Add("VERSION", &arguments.version, "Its number").Required();
   command.Add("--wait-s", &arguments.wait_s, "How long to wait for the hubs' disks").ShowDefault();
+  return {command, arguments};
 }
 
 }  // namespace
@@ -267,7 +273,10 @@ void AddHistory(CommandLine& line) {
   history.Add("--json", &arguments.json, "Print one line of JSON");
   AddChange(line, "pin", RunPin, "Keep a version until it is unpinned");
   AddChange(line, "unpin", RunUnpin, "Let a pinned version go");
-  AddChange(line, "restore", RunRestore, "Make a new version with the weights of a kept one");
+  auto [restore, restored] =
+      AddChange(line, "restore", RunRestore, "Make a new version with the weights of a kept one");
+  restore.Add("--rewind", &restored.rewind,
+              "Take the run's steps and tokens back too, so that sites' schedules repeat");
 }
 
 }  // namespace headwater

@@ -141,8 +141,12 @@ Status Exchange::OnFrame(std::size_t part, const proto::ToSite& frame, ByteView 
 
 Status Exchange::Dispatch(std::size_t part, const proto::ToSite& frame, ByteView body) {
   if (frame.has_refusal()) {
-    Update([&](Session& session) { session.OnRefusal(frame.refusal()); });
-    return link_.OnRefusal(frame.refusal());
+    if (!Update([&](Session& session) { return session.OnRefusal(frame.refusal()); }))
+      return link_.OnRefusal(frame.refusal());
+    Log(true,
+        "this site's checkpoint is of an earlier run; it goes on in this one, which began from a "
+        "backup");
+    return Error{ErrorCode::kCancelled, "it takes this site without its old version"};
   }
   if (frame.has_redirect()) return link_.OnRedirect(frame.redirect());
   if (!welcomed_ && !frame.has_welcome() && !frame.has_heartbeat()) return OutOfTurn();

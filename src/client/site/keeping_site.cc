@@ -27,7 +27,7 @@ class KeepingSite final : public Site {
         mirroring_(mirroring),
         kept_(std::move(kept)),
         site_(std::move(site)),
-        run_is_new_(site_->version().number == 0) {
+        run_is_new_(site_->version().number == 0 && site_->progress().rewinds == 0) {
     kept_.Push();
     if (has_peers_) {
       lingering_ = std::make_unique<Lingering>(

@@ -63,6 +63,13 @@ void Session::OnConstants(const proto::ModelSpec& constants) {
   tensors.MergeFrom(constants.tensors());
 }
 
+bool Session::OnRefusal(const proto::Refusal& refusal) {
+  runs_model_ = refusal.model();
+  if (!refusal.may_forget() || held_) return false;
+  newest_.reset();
+  return true;
+}
+
 void Session::OnDisconnect() {
   connected_ = called_ = last_call_ = awaits_credit_ = false;
   stock_.OnConnected(false);

@@ -75,7 +75,8 @@ class Session {
   Status OnReceipt(const proto::Receipt& receipt);
   void OnJudged(const proto::Judged& judged) { fates_.OnJudged(judged); }
   void OnPast(const proto::Past& past) { fates_.OnPast(past); }
-  void OnRefusal(const proto::Refusal& refusal) { runs_model_ = refusal.model(); }
+  // Returns whether it has forgotten the version that it was refused for.
+  bool OnRefusal(const proto::Refusal& refusal);
   // Each receipt and each fate comes once.
   std::vector<Fates::News> TakeNews();
 

@@ -351,7 +351,10 @@ proto::Report Head::MakeReport() {
   if (applied()) *report.mutable_applied() = ToProto(*applied());
   if (!context_.ledger.version()) {
     if (const auto offer = reports_.offer()) *report.mutable_offer() = *offer;
-    if (agenda_.has_first() && report.has_offer()) report.mutable_offer()->clear_model();
+    if (agenda_.has_first() && report.has_offer()) {
+      report.mutable_offer()->clear_model();
+      report.mutable_offer()->clear_start();
+    }
     if (agenda_.has_first() && needed_.Hold(agenda_.first())) {
       *report.mutable_stored_first() = agenda_.first().payload().name();
     }
@@ -434,6 +437,11 @@ std::string Head::waiting_for() const {
   if (reports_.disk_failing()) return "its disk is too slow, fails or is full; see its log";
   std::optional<VersionNumber> newest = context_.ledger.version();
   if (newest) newest = std::max(newest, leaders_version());
+  if (!newest && !config_.backup.empty()) {
+    return "the run has no version 0 yet; it must be the backup of `headwater init --from-backup`, "
+           "so all machines of a hub must have started with a sound copy of the folder "
+           "first-backup";
+  }
   if (!newest && !config_.first_weights.empty()) {
     return "the run has no version 0 yet; it must be the file of `headwater init --from`, so all "
            "machines of a hub must have started with first-weights.safetensors. Unless that is an "

@@ -443,6 +443,7 @@ proto::Agenda Coordinator::MakeAgenda(RegionId to, Instant now) const {
     if (first_.pick()) {
       *agenda.mutable_first() = *first_.pick();
       agenda.mutable_first()->clear_model();
+      agenda.mutable_first()->clear_start();
     }
     return agenda;
   }

@@ -52,6 +52,8 @@ class Coordinator {
   // Must follow an Advance that could propose and named no successor, once `proposal` has all else.
   void AddData(std::optional<proto::Manifest>& proposal, const data::Positions& positions,
                Instant now) {
+    // A backup brings its own sets, with version 0.
+    if (!ledger_.version() && !config_.backup.empty()) return;
     lessor_.Amend(proposal, positions, policy_.period_s(), !cuts_.empty(), now);
     if (lessor_.TakeNews()) ++revision_;
   }

@@ -53,7 +53,7 @@ std::optional<proto::Manifest> FirstVersion::Ready(const HubRoster& roster) cons
   if (!pick_ || !roster.MajorityHas([this](const auto& report) { return Stores(report); })) {
     return std::nullopt;
   }
-  proto::Manifest manifest;
+  proto::Manifest manifest = pick_->start();
   *manifest.mutable_payload() = pick_->payload();
   *manifest.mutable_model() = pick_->model();
   return manifest;

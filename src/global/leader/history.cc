@@ -81,6 +81,10 @@ std::optional<proto::Manifest> Historian::Restore() const {
     *manifest.mutable_drift() = old->drift();
     manifest.mutable_restore()->set_from(wish.version());
     manifest.mutable_restore()->set_steps(then->steps - then->restore.undone_steps);
+    // A version that a rewind went back over holds more steps than the run now counts.
+    if (wish.rewind() || then->steps > ledger_.progress().steps) {
+      *manifest.mutable_restore()->mutable_rewind() = ToProto(Progress{then->steps, then->tokens});
+    }
     // The version that it replaces is kept, so that the restore can be undone.
     if (!tip.kept->contains(tip.Replaced())) manifest.add_kept()->set_version(tip.Replaced());
     return manifest;

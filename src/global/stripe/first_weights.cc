@@ -22,28 +22,33 @@ Result<FirstWeights> LocalFirstWeights::Take() {
   return given_.fill ? given_.fill(*sites) : *sites;
 }
 
+Result<FirstStripe> LocalFirstWeights::Find(StripeId stripe, std::uint32_t stripes) {
+  if (given_.read_backup) return given_.read_backup();
+  const Result<FirstWeights> first = Take();
+  HW_TRY(first);
+  const Layout layout = first->layout->Stripe(stripe, stripes);
+  FirstStripe found{.name = layout.DigestOfModel(*first->weights),
+                    .payload = FirstPayload(layout, *first->weights)};
+  found.offer.set_shards(first->layout->shards());
+  *found.offer.mutable_model() = ToProto(first->layout->tensors());
+  return found;
+}
+
 void LocalFirstWeights::Seek() {
-  if (!given_.weights && !may_take_a_sites()) return;
+  if (!given_.weights && !given_.read_backup && !may_take_a_sites()) return;
   const StepBook& book = context_.book;
   // If the disk lost them before any were chosen, they are asked for again.
-  const Archive::Entry* stored = found_ ? archive_.Find(found_->id.name) : nullptr;
+  const Archive::Entry* stored = found_ ? archive_.Find(found_->name) : nullptr;
   const bool settled = found_ && (book.version() || (stored != nullptr && stored->missing == 0));
   if (settled || seeking_ || context_.now() < seek_at_ || archive_.failing()) return;
   seeking_ = true;
   seek_at_ = context_.now() + kSeekEvery;
   context_.jobs.Run(
       Queue::kModel,
-      [this, stripe = book.stripe(), stripes = context_.config.stripes]() -> Result<Found> {
-        const Result<FirstWeights> first = Take();
-        HW_TRY(first);
-        const Layout layout = first->layout->Stripe(stripe, stripes);
-        return Found{
-            {layout.DigestOfModel(*first->weights), PayloadKind::kStep, 0, layout.shards()},
-            ToProto(first->layout->tensors()),
-            first->layout->shards(),
-            FirstPayload(layout, *first->weights)};
+      [this, stripe = book.stripe(), stripes = context_.config.stripes] {
+        return Find(stripe, stripes);
       },
-      [this, &book](Result<Found> found) {
+      [this, &book](Result<FirstStripe> found) {
         seeking_ = false;
         if (!found.ok()) {
           if (found.error().code == ErrorCode::kNotFound) return;
@@ -53,20 +58,20 @@ void LocalFirstWeights::Seek() {
         }
         const Shards payload = std::move(found->payload);
         found_ = *std::move(found);
-        if (!book.Has(0) || book.at(0).name == found_->id.name) {
-          archive_.AddAll(found_->id, payload);
+        if (!book.Has(0) || book.at(0).name == found_->name) {
+          archive_.AddAll(
+              {found_->name, PayloadKind::kStep, 0, static_cast<std::uint32_t>(payload.size())},
+              payload);
         }
       });
 }
 
 std::optional<proto::FirstOffer> LocalFirstWeights::offer() const {
   if (!found_) return std::nullopt;
-  const std::optional<proto::PayloadRef> stored = archive_.Sealed(found_->id.name);
+  const std::optional<proto::PayloadRef> stored = archive_.Sealed(found_->name);
   if (!stored) return std::nullopt;
-  proto::FirstOffer offer;
+  proto::FirstOffer offer = found_->offer;
   *offer.mutable_payload() = *stored;
-  offer.set_shards(found_->whole_shards);
-  *offer.mutable_model() = found_->model;
   return offer;
 }
 

@@ -19,8 +19,9 @@ Error WrongSize() { return {ErrorCode::kCorrupt, "its size doesn't match the mod
 
 }  // namespace
 
-Status CheckShardSize(ByteView bytes, std::uint64_t values, Vectors vectors) {
-  if (bytes.size() == ShardBytes(values, vectors)) return {};
+Status CheckShardSize(ByteView bytes, std::uint64_t values, std::uint64_t version) {
+  if (bytes.size() == ShardBytes(values, Vectors::kBoth)) return {};
+  if (version == 0 && bytes.size() == ShardBytes(values, Vectors::kWeights)) return {};
   return WrongSize();
 }
 
@@ -100,7 +101,7 @@ Status GlobalModel::Load(std::shared_ptr<const Layout> layout, std::uint64_t ver
     const Result<Blob> bytes = read(shard);
     HW_TRY(bytes);
     const Range range = layout_->shard(shard);
-    HW_TRY(CheckShardSize(**bytes, range.count, VectorsIn(version)));
+    HW_TRY(CheckShardSize(**bytes, range.count, version));
     const std::size_t half = ShardBytes(range.count, Vectors::kWeights);
     std::memcpy(&weights_[range.first], (*bytes)->data(), half);
     std::memcpy(&momentum_[range.first], (*bytes)->data() + half, (*bytes)->size() - half);

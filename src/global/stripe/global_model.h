@@ -27,13 +27,11 @@ enum class Vectors {
   kBoth,     // G and then M, as in a checkpoint.
 };
 
-inline Vectors VectorsIn(std::uint64_t version) {
-  return version == 0 ? Vectors::kWeights : Vectors::kBoth;
-}
 inline std::uint64_t ShardBytes(std::uint64_t values, Vectors vectors) {
   return (vectors == Vectors::kBoth ? 2 : 1) * values * sizeof(float);
 }
-Status CheckShardSize(ByteView bytes, std::uint64_t values, Vectors vectors);
+// For a checkpoint or version 0's payload, which has M only if the run began from a backup.
+Status CheckShardSize(ByteView bytes, std::uint64_t values, std::uint64_t version);
 
 // Version 0's payload.
 Shards FirstPayload(const Layout& layout, std::span<const float> weights);

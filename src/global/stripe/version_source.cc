@@ -30,7 +30,7 @@ Result<Blob> ReplayShard(PayloadStore& store, const VersionSource::Recipe& recip
   Result<Bytes> bytes = store.Get(reading = base.name, shard);
   HW_TRY(bytes);
   const std::uint64_t values = recipe.layout->shard(shard).count;
-  HW_TRY(CheckShardSize(*bytes, values, VectorsIn(base.version)));
+  HW_TRY(CheckShardSize(*bytes, values, base.version));
   bytes->resize(ShardBytes(values, Vectors::kBoth), std::byte{0});
 
   const std::span both(reinterpret_cast<float*>(bytes->data()), 2 * values);

@@ -255,8 +255,7 @@ class Conversation {
     } else if (pull.stripe() != stripe_.stripe()) {
       status = Error{ErrorCode::kUnavailable, "the stripe has moved to another machine; try again"};
     } else {
-      status = stripe_.ReadWeights(pull.version(), pull.skip(),
-                                   std::bind_front(&Conversation::SendValues, this));
+      status = stripe_.ReadValues(pull, std::bind_front(&Conversation::SendValues, this));
     }
     --model_reads_;
     if (status.ok()) return {};

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/layout.h"
+#include "proto/reader.pb.h"
 
 namespace headwater {
 
@@ -21,9 +22,9 @@ class StripeView {
   [[nodiscard]] virtual StripeId stripe() const = 0;
   // Where readers reach each stripe, the head first. A stripe that isn't the head has only that.
   [[nodiscard]] virtual std::vector<std::string> addresses() const = 0;
-  // Passes this stripe of the version's weights to `take`, in order, all but the first `skip`. It
-  // stops at the first failure. That is kNotFound if the hub no longer holds the version.
-  virtual Status ReadWeights(std::uint64_t version, std::uint64_t skip, const Sink& take) = 0;
+  // Passes this stripe's values to `take`, in order. It stops at the first failure. That is
+  // kNotFound if the hub no longer holds the version.
+  virtual Status ReadValues(const proto::Question::Pull& pull, const Sink& take) = 0;
 };
 
 }  // namespace headwater

@@ -31,6 +31,7 @@ Membership::Membership(const ClusterConfig& config, std::uint64_t hub_nonce, con
       lan_bits_(config.lan_bits),
       model_bits_(config.model_bits),
       round_steps_(config.round_steps),
+      from_backup_(!config.backup.empty()),
       hub_nonce_(hub_nonce),
       driver_(parts.driver),
       stripes_(parts.stripes),
@@ -221,7 +222,7 @@ void Membership::Welcome(ConnectionId connection, const Applicant& hello) {
   welcome.set_silence_s(ToSeconds(silence_));
   // A rank that missed its first Welcome may still hold updates that were meant for an earlier hub.
   welcome.set_remembers(mail_.book().has_offered(hello.session));
-  welcome.set_run_has_begun(run_has_begun_);
+  welcome.set_run_has_begun(run_has_begun_ || from_backup_);
   welcome.set_last_taken(mail_.book().last_taken(hello.session));
   driver_.Send(connection, std::move(message));
   if (drained_) SendDrained(connection);
@@ -308,14 +309,20 @@ void Membership::OnGift(const Roster::Place& place, const Squares& squares) {
 }
 
 void Membership::Refuse(SiteId site, const std::string& reason) {
-  const auto& ranks = roster_.sites().at(site).ranks;
+  const SiteEntry& entry = roster_.sites().at(site);
+  const auto& ranks = entry.ranks;
   const bool other_model =
       std::ranges::any_of(ranks, [this](const auto& rank) { return Differs(rank.second.hello); });
-  for (const auto& [index, rank] : ranks) {
-    SendRefusal(rank.connection, reason, other_model ? Ground::kOtherModel : Ground::kAny);
-  }
-  if (IsReordered(roster_.sites().at(site).first())) {
+  // Its checkpoint may be of any version of the run that was backed up, or of one before that.
+  const bool earlier_run = from_backup_ && !entry.held() && !admission_.CheckRun(entry).ok();
+  const Ground ground = other_model   ? Ground::kOtherModel
+                        : earlier_run ? Ground::kEarlierRun
+                                      : Ground::kAny;
+  for (const auto& [index, rank] : ranks) SendRefusal(rank.connection, reason, ground);
+  if (IsReordered(entry.first())) {
     Remove(site, "removed", "it will dial again, with its tensors in the run's order");
+  } else if (ground == Ground::kEarlierRun) {
+    Remove(site, "removed", "its checkpoint is of an earlier run, so it will dial again");
   } else {
     Remove(site, "refused", reason);
   }
@@ -325,6 +332,7 @@ void Membership::SendRefusal(ConnectionId connection, const std::string& reason,
   proto::ToSite message;
   message.mutable_refusal()->set_reason(reason);
   message.mutable_refusal()->set_name_in_use(ground == Ground::kNameInUse);
+  message.mutable_refusal()->set_may_forget(ground == Ground::kEarlierRun);
   if (ground == Ground::kOtherModel) {
     *message.mutable_refusal()->mutable_model() = ToProto(admission_.run_layout()->tensors());
   }

@@ -76,7 +76,7 @@ class Membership {
   }
 
  private:
-  enum class Ground { kAny, kNameInUse, kOtherModel };
+  enum class Ground { kAny, kNameInUse, kOtherModel, kEarlierRun };
   struct Donation {
     Admission::Request request;
     Exchange exchange;
@@ -102,6 +102,7 @@ class Membership {
   int lan_bits_;
   int model_bits_;
   std::uint32_t round_steps_;
+  bool from_backup_;
   std::uint64_t hub_nonce_;
   RegionDriver& driver_;
   StripeGroup& stripes_;

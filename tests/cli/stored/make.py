@@ -56,7 +56,7 @@ def main(name):
         with run:
             train(run, 4)
             headwater_command("pin", run.folder, "3")
-            headwater_command("restore", run.folder, "3")
+            headwater_command("restore", run.folder, "3", "--rewind")
             train(run, 4)
         kept, other = (run.folder / "data" / region for region in REGIONS)
         shutil.copytree(kept, HERE / name)

@@ -10,6 +10,7 @@ import pytest
 import torch
 import torch.distributed.checkpoint as dcp
 from accelerate import Accelerator
+from headwater.clock import Lead
 from headwater.pytorch.schedules import Schedulers
 from local_run import PATIENCE_S, LocalRun, headwater_command, step_until
 from loops import RATE, Climber
@@ -69,6 +70,23 @@ def test_skipped_and_repeated_steps_have_the_schedules_own_rates(kind, rate):
         assert settings_of(optimizer) == expected[step]
         optimizer.step()
         scheduler.step()
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("rate", [0.1, torch.tensor(0.1)])
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_schedule_repeats_its_rates_when_the_run_goes_back(kind, rate, restarts):
+    optimizer = make_optimizer(rate)
+    scheduler = KINDS[kind](optimizer)
+    follower, first = Schedulers(scheduler), {}
+    for steps in [range(39), range(20, 30), range(3, 39), range(9)]:
+        follower = Schedulers(scheduler) if restarts else follower
+        for step in steps:
+            follower.note(Lead(0, step, 1, 0))
+            follower.move_to(step)
+            assert settings_of(optimizer) == first.setdefault(step, settings_of(optimizer))
+            optimizer.step()
+            scheduler.step()
 
 
 @pytest.mark.parametrize("cuts_first", [False, True])

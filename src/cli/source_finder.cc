@@ -1,0 +1,152 @@
+#include "cli/source_finder.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/try.h"
+#include "cli/hub_finder.h"
+
+namespace headwater {
+namespace {
+
+constexpr const char* kOrOld =
+    "Check `headwater status`, or pass --allow-old for whichever version a hub has";
+
+// The leader calls for the closing version a moment after the last site has left. Until then, only
+// further versions show that the run goes on. A version may take far longer than a hub's answer.
+Result<std::optional<std::uint64_t>> AskSettled(HubChannel& hub, Duration timeout) {
+  constexpr Duration kNewsOfLeaving = std::chrono::milliseconds(500);
+  constexpr Duration kLongestVersion = std::chrono::minutes(10);
+  const Instant began = Clock::now();
+  Instant grown_at = began;
+  std::optional<std::uint64_t> first;
+  std::uint64_t newest = 0;
+  for (bool told = false;; std::this_thread::sleep_for(kAskAgainAfter)) {
+    const Instant now = Clock::now();
+    const auto answer = AskAcknowledged(hub, timeout);
+    HW_TRY(answer);
+    if (!answer->has_version()) return std::optional<std::uint64_t>();
+    if (std::exchange(newest, answer->version()) != answer->version()) grown_at = now;
+    first = first.value_or(newest);
+    if (!answer->closing_is_due()) {
+      if (now >= began + kNewsOfLeaving || newest >= *first + 2) return std::optional(newest);
+    } else if (now > grown_at + std::max(timeout, kLongestVersion)) {
+      return Error{ErrorCode::kUnavailable, "the run's closing version is overdue"};
+    } else if (now > began + timeout && !std::exchange(told, true)) {
+      fmt::print(stderr, "waiting for the closing version; --allow-old takes one before it\n");
+    }
+  }
+}
+
+// A version at least as new as any that was acknowledged before this call.
+Result<std::uint64_t> NewestAcknowledged(const ClusterFolder& cluster,
+                                         const SourceArguments& arguments) {
+  const Duration timeout = FromSeconds(arguments.timeout_s);
+  const auto newest = Persist(timeout, [&]() -> Result<std::optional<std::uint64_t>> {
+    const auto found = FindServingHub(cluster, arguments.region, timeout);
+    // That search has had its own time.
+    if (!found.ok()) return Error{ErrorCode::kNotFound, found.error().message};
+    const auto address = AddressBook::Parse(found->address);
+    HW_TRY(address);
+    HubChannel hub(found->tls, *address, timeout);
+    auto answer = AskSettled(hub, timeout);
+    if (answer.ok() || answer.error().code != ErrorCode::kUnavailable) return answer;
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("can't tell which version is the newest: {}. {}",
+                             answer.error().message, kOrOld)};
+  });
+  HW_TRY(newest);
+  if (*newest) return **newest;
+  return Error{ErrorCode::kNotFound,
+               "the run has no version 0 yet; the first site to join gives it"};
+}
+
+Result<Source> FindAmong(const ClusterFolder& cluster, const SourceArguments& arguments) {
+  const Duration timeout = FromSeconds(arguments.timeout_s);
+  // An older version is the same at every hub that has it.
+  if (arguments.allow_old || arguments.version) {
+    const auto hub = Persist(timeout, [&] {
+      return FindServingHub(cluster, arguments.region, timeout,
+                            {arguments.version, /*values=*/true});
+    });
+    HW_TRY(hub);
+    return Source{hub->region};
+  }
+  const auto regions = cluster.Select(arguments.region);
+  HW_TRY(regions);
+  const auto newest = NewestAcknowledged(cluster, arguments);
+  HW_TRY(newest);
+  HubFinder finder(cluster, *regions, timeout);
+  return Persist(timeout, [&]() -> Result<Source> {
+    if (const auto hub = finder.FindHolding(*newest)) return Source{hub->region, *newest};
+    return finder.Failure(
+        cluster,
+        fmt::format("version {} is acknowledged, but no hub that was asked holds it yet. {}",
+                    *newest, kOrOld));
+  });
+}
+
+// Where the chosen credential says that this machine is, or else the folder's. An operator's or a
+// reader's doesn't say, and the operator's folder has those of all regions.
+std::string OwnRegion(const ClusterFolder& cluster) {
+  if (const auto holder = ReadIdentity(cluster.chosen_credential);
+      holder.ok() && !holder->region.empty()) {
+    return holder->region;
+  }
+  std::set<std::string> regions;
+  for (const Path& file : cluster.CredentialFiles()) {
+    const auto holder = ReadIdentity(file);
+    if (holder.ok() && !holder->region.empty()) regions.insert(holder->region);
+    if (regions.size() > 1) break;
+  }
+  return regions.size() == 1 ? *regions.begin() : "";
+}
+
+bool MayCrossTheWan(const ClusterFolder& cluster) {
+  const auto is_here = [](const RegionConfig& region) {
+    return std::ranges::all_of(region.machines, [](const MachineConfig& machine) {
+      return IsLoopback(HostOf(machine.site_address));
+    });
+  };
+  return cluster.config.regions.size() > 1 && !std::ranges::all_of(cluster.config.regions, is_here);
+}
+
+}  // namespace
+
+void SourceArguments::AddTo(const Command& command) {
+  ReaderArguments::AddTo(command);
+  command.Add("--version", &version, "A kept or recent version, in place of the newest")
+      .ShowAs("N");
+  command.Add("--allow-old", &allow_old, "Take what a hub has, also if it is behind or cut off");
+}
+
+Status Source::Admits(const Version& version) const {
+  if (version.number >= at_least) return {};
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("the hub gave version {}, and {} is acknowledged; try again",
+                           version.number, at_least)};
+}
+
+Result<Source> FindSource(const ClusterFolder& cluster, SourceArguments arguments) {
+  // A model crosses the WAN only if the user says so.
+  const std::string own = arguments.region.empty() ? OwnRegion(cluster) : "";
+  if (!own.empty()) arguments.region = own;
+  if (arguments.region.empty() && MayCrossTheWan(cluster)) {
+    return Error{ErrorCode::kInvalid,
+                 "name the region whose hub sends the model, with --region. Choose the one that "
+                 "this machine is in, since no WAN budget holds an export back"};
+  }
+  auto source = FindAmong(cluster, arguments);
+  if (!source.ok() && !own.empty()) {
+    return Error{
+        source.error().code,
+        fmt::format(
+            "{}\nOnly {} was asked, which is the region of the credentials here. With "
+            "--region, another hub sends the model. An export then goes outside its WAN budget",
+            source.error().message, own)};
+  }
+  return source;
+}
+
+}  // namespace headwater

@@ -1,0 +1,43 @@
+// Chooses the hub that a command takes a version from.
+#pragma once
+
+#include <thread>
+
+#include "cli/cluster_folder.h"
+#include "cli/commands/commands.h"
+
+namespace headwater {
+
+inline constexpr Duration kAskAgainAfter = std::chrono::milliseconds(100);
+
+// Repeats `attempt` while it gives kUnavailable, for about `timeout`.
+template <typename Attempt>
+auto Persist(Duration timeout, const Attempt& attempt) {
+  for (const Instant deadline = Clock::now() + timeout;;
+       std::this_thread::sleep_for(kAskAgainAfter)) {
+    auto result = attempt();
+    if (result.ok() || result.error().code != ErrorCode::kUnavailable || Clock::now() >= deadline) {
+      return result;
+    }
+  }
+}
+
+struct SourceArguments : ReaderArguments {
+  std::optional<std::uint64_t> version;
+  bool allow_old = false;
+
+  void AddTo(const Command& command);
+};
+
+struct Source {
+  RegionId region = 0;
+  std::uint64_t at_least = 0;  // The version that was acknowledged, if the newest is wanted.
+
+  // Another of the hub's machines may answer the next question.
+  [[nodiscard]] Status Admits(const Version& version) const;
+};
+
+// Unless a region is named, it asks only the one that the folder's credentials are of.
+Result<Source> FindSource(const ClusterFolder& cluster, SourceArguments arguments);
+
+}  // namespace headwater

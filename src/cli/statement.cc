@@ -1,0 +1,122 @@
+#include "cli/statement.h"
+
+#include "base/try.h"
+
+namespace headwater {
+namespace {
+
+constexpr std::uint64_t kEntriesAtOnce = 1024;
+
+std::string NameOf(const ClusterConfig& config, RegionId region) {
+  return region < config.regions.size() ? config.regions[region].name : fmt::to_string(region);
+}
+
+Json LineOf(const std::string& region, const Json& site, const Account& account,
+            std::uint64_t hub_restarts) {
+  return {{"region", region},
+          {"site", site},
+          {"applied_tokens", account.applied_tokens},
+          {"refused_tokens", account.refused_tokens},
+          {"applied_steps", account.applied_steps},
+          {"newest_applied_update", account.newest_applied_update},
+          {"hub_restarts", hub_restarts}};
+}
+
+// Regions go by their names, since the earlier run numbered them in its own way.
+void AddLegacy(const proto::Legacy& legacy, std::vector<Json>& lines) {
+  std::map<std::pair<Json, Json>, std::size_t> places;
+  for (const Json& line : lines)
+    places.emplace(std::pair(line.at("region"), line.at("site")), places.size());
+  for (const proto::Legacy::Account& account : legacy.accounts()) {
+    const Json site = account.has_site() ? Json(account.site()) : Json();
+    const auto [place, is_new] = places.try_emplace({Json(account.region()), site}, lines.size());
+    if (is_new) lines.push_back(LineOf(account.region(), site, Account(), 0));
+    const auto add = [&line = lines[place->second]](const char* key, std::uint64_t more) {
+      line[key] = line[key].get<std::uint64_t>() + more;
+    };
+    add("applied_tokens", account.applied_tokens());
+    add("refused_tokens", account.refused_tokens());
+    add("applied_steps", account.applied_steps());
+  }
+}
+
+}  // namespace
+
+Status Statement::ReadOn(HubChannel& hub, std::uint64_t last) {
+  while (entries_ < last) {
+    const std::uint64_t most = std::min(kEntriesAtOnce, last - entries_);
+    proto::Question question;
+    question.mutable_entries()->set_first_index(entries_ + 1);
+    question.mutable_entries()->set_most(static_cast<std::uint32_t>(most));
+    const auto answer = hub.Ask(question, proto::Answer::kEntries);
+    HW_TRY(answer);
+    const proto::Answer::Entries& entries = answer->entries();
+    proto::Manifest manifest;
+    for (const std::string& bytes : entries.manifests()) {
+      if (!manifest.ParseFromString(bytes)) return hub.Broken("a malformed manifest");
+      Take(manifest);
+      ++entries_;
+    }
+    if (!entries.more() && std::cmp_less(entries.manifests_size(), most)) break;
+  }
+  return {};
+}
+
+void Statement::Take(const proto::Manifest& manifest) {
+  const bool counts =
+      std::cmp_greater_equal(manifest.time_s(), since_) && std::cmp_less(manifest.time_s(), until_);
+  if (manifest.has_legacy() && since_ == 0 && counts) legacy_ = manifest.legacy();
+  for (const proto::Judgement& judgement : manifest.judgements()) {
+    OfRegion& region = regions_[judgement.delta().region()];
+    const std::vector<TallyReader::Row> rows = region.reader.Read(judgement);
+    if (!counts) continue;
+    for (const TallyReader::Row& row : rows) region.sites[row.site].Add(row, judgement.applied());
+    if (!judgement.has_tally()) {
+      region.sites[kUnnamed].Add({.tokens = judgement.tokens()}, judgement.applied());
+    }
+  }
+  for (const proto::Grant& grant : manifest.grants()) {
+    if (counts && grant.incarnation() > 1) ++regions_[grant.region()].hub_restarts;
+  }
+}
+
+std::string Statement::Caveats(const ClusterConfig& config) const {
+  std::string text;
+  for (const auto& [id, region] : regions_) {
+    if (region.hub_restarts == 0) continue;
+    text += fmt::format(
+        "{}'s hub restarted {} time{}. Work that it lost then is in no column, and only its "
+        "sites' own records have it.\n",
+        Printable(NameOf(config, id)), region.hub_restarts, region.hub_restarts == 1 ? "" : "s");
+  }
+  return text;
+}
+
+std::vector<Json> Statement::Lines(const ClusterConfig& config) const {
+  std::vector<Json> lines;
+  for (const auto& [id, region] : regions_) {
+    const std::size_t first = lines.size();
+    for (const auto& [site, account] : region.sites) {
+      lines.push_back(LineOf(NameOf(config, id),
+                             site == kUnnamed ? Json() : Json(region.reader.names()[site]), account,
+                             region.hub_restarts));
+    }
+    std::ranges::sort(std::span(lines).subspan(first), std::less(),
+                      [](const Json& line) -> const Json& { return line.at("site"); });
+  }
+  AddLegacy(legacy_, lines);
+  return lines;
+}
+
+void Statement::Bequeath(const ClusterConfig& config, proto::Legacy& legacy) const {
+  for (const Json& line : Lines(config)) {
+    proto::Legacy::Account& account = *legacy.add_accounts();
+    account.set_region(line.at("region").get<std::string>());
+    if (!line.at("site").is_null()) account.set_site(line.at("site").get<std::string>());
+    account.set_applied_tokens(line.at("applied_tokens"));
+    account.set_refused_tokens(line.at("refused_tokens"));
+    account.set_applied_steps(line.at("applied_steps"));
+  }
+}
+
+}  // namespace headwater

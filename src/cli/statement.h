@@ -1,0 +1,48 @@
+// Each site's tokens, as a command adds them up from a hub's ledger.
+#pragma once
+
+#include <map>
+
+#include "cli/output.h"
+#include "client/reader/hub_channel.h"
+#include "config/config.h"
+#include "work/books.h"
+
+namespace headwater {
+
+// The accounts of one period. A tally builds on those before it, so it must see every manifest.
+class Statement {
+ public:
+  // In Unix time. A period from 0 includes the runs that this one goes on from.
+  explicit Statement(std::int64_t since = 0, std::int64_t until = INT64_MAX)
+      : since_(since), until_(until) {}
+
+  // Takes the entries that it hasn't had, up to the index `last` or the ledger's end.
+  Status ReadOn(HubChannel& hub, std::uint64_t last = UINT64_MAX);
+  [[nodiscard]] std::uint64_t entries() const { return entries_; }
+
+  // What no ledger can know.
+  [[nodiscard]] std::string Caveats(const ClusterConfig& config) const;
+  [[nodiscard]] std::vector<Json> Lines(const ClusterConfig& config) const;
+  // Writes its accounts down for a run that goes on from this one.
+  void Bequeath(const ClusterConfig& config, proto::Legacy& legacy) const;
+
+ private:
+  // Stands for all sites in the entries of releases that recorded only regions.
+  static constexpr std::size_t kUnnamed = SIZE_MAX;
+  struct OfRegion {
+    TallyReader reader;
+    std::map<std::size_t, Account> sites;
+    std::uint64_t hub_restarts = 0;
+  };
+
+  void Take(const proto::Manifest& manifest);
+
+  std::int64_t since_;
+  std::int64_t until_;
+  std::map<RegionId, OfRegion> regions_;
+  proto::Legacy legacy_;
+  std::uint64_t entries_ = 0;
+};
+
+}  // namespace headwater

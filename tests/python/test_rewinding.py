@@ -1,0 +1,55 @@
+"""`headwater restore --rewind` takes the run's steps and tokens back with the weights."""
+
+from types import SimpleNamespace
+
+import numpy as np
+from command import objects, output
+from headwater import ArraySite
+from headwater.clock import Lead, Reading, lead_of
+from local_run import LocalRun, step_until
+
+
+def test_a_sites_schedule_goes_back_with_the_run_and_forward_with_the_undo(tmp_path):
+    with LocalRun(tmp_path, f"{LocalRun.QUICK}\ncheckpoint_every = 100") as run:
+        weights = np.zeros(512, np.float32)
+        site = run.join(ArraySite, {"w": weights})
+
+        def step():
+            site.catch_up()
+            weights[:] += 1e-3
+            site.step(10)
+
+        def is_at(version):
+            [kept] = (
+                k for k in objects("history", run.folder)[0]["kept"] if k["version"] == version
+            )
+            now = site.progress
+            return (now.steps, now.tokens, now.undone_steps) == (
+                round(kept["steps"]),
+                kept["tokens"],
+                0,
+            )
+
+        step_until(lambda: site.version.number >= 3, step)
+        output("pin", run.folder, 3)
+        step_until(lambda: site.progress.steps > 400, step)
+        step_until(lambda: all(receipt.verdict != "pending" for receipt in site.receipts))
+        before = site.catch_up()
+
+        said = output("restore", run.folder, 3, "--rewind")
+        assert "counts its steps and tokens from version 3" in said
+        step_until(lambda: site.progress.rewinds == 1)
+        assert is_at(3)
+        assert site.progress.steps <= site.catch_up() < before
+
+        undo = int(said.split("restore version ")[1].split(".")[0])
+        output("restore", run.folder, undo)
+        step_until(lambda: site.progress.rewinds == 2)
+        assert is_at(undo)
+        assert site.catch_up() > 400
+
+
+def test_a_checkpoint_from_further_on_keeps_its_lead_if_the_run_has_gone_back():
+    schedule = SimpleNamespace(step=950, noted=Lead(ahead=50, run=900, length=1, start=0))
+    assert lead_of(schedule, Reading(600, 0, 0, rewinds=1), 1, 0) == 50
+    assert lead_of(schedule, Reading(600, 0, 0), 1, 0) == 350
