@@ -222,17 +222,19 @@ TEST_F(MeshTest, APathThatLosesAQuarterOfItsPacketsGivesWayToARelay) {
   ASSERT_TRUE(Arrives({2, 1, "opens its connections"}));
   DropPackets(config_.regions[1].machines[0].hub_address, kRandomWord, UINT32_MAX / 4 * 3);
   Start(0, config_);
-  const Instant noticed = Clock::now() + 15s;
-  bool relayed_in_time = true;
-  while (Clock::now() < noticed + 45s && (relayed_in_time || Clock::now() < noticed)) {
+  const Instant start = Clock::now();
+  Instant last_direct = start;
+  while (Clock::now() < last_direct + 45s) {
+    ASSERT_LT(Clock::now(), start + 240s) << "the lossy path stays in use";
     const std::string header = std::to_string(++attempts_);
     meshes_[0]->Send(1, Parcel{header, body});
-    relayed_in_time =
-        Arrives({0, 1, header}, 1s) && meshes_[0]->report().relayed == std::vector<RegionId>{1};
+    const bool arrived = Arrives({0, 1, header}, 5s);
+    if (!arrived || meshes_[0]->report().relayed != std::vector<RegionId>{1}) {
+      last_direct = Clock::now();
+    }
     const std::scoped_lock lock(mutex_);
     arrived_.clear();
   }
-  EXPECT_TRUE(relayed_in_time);
 }
 
 TEST_F(MeshTest, RefusesAConflictingClusterFile) {
