@@ -8,6 +8,7 @@ import json
 import sys
 import time
 from functools import partial
+from pathlib import Path
 from unittest.mock import patch
 
 import headwater
@@ -15,6 +16,7 @@ import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
+from command import output
 from headwater import Place
 from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
@@ -206,7 +208,14 @@ def train(hubs, on_device=False):
                 continue
             trainer.step(seed)
             trainer.site.leave(120)
+        for hub in hubs if dist.get_rank() == 0 else []:
+            wait_for_the_closing_version(Path(hub["credentials"]).parents[1])
         dist.barrier()
+
+
+def wait_for_the_closing_version(folder):
+    """A site that joined sooner would leave one of the two runs without it."""
+    output("export", folder, folder / "closed.safetensors")
 
 
 def follow(hubs):

@@ -28,10 +28,8 @@ LOSSLESS = "beat = 0.1\nwan_bits = 32\nlan_bits = 32\nmodel_bits = 32"  # It sti
 
 
 def torchrun(task, *runs):
-    launcher = ["-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"]
     hubs = json.dumps([run.options() for run in runs], default=str)
-    script = Path(__file__).with_name("splits.py")
-    output_of(runs[0].python(*launcher, "--nproc-per-node=4", script, task, hubs))
+    launch(Path(__file__).with_name("splits.py"), task, hubs, ranks=4)
 
 
 @pytest.mark.parametrize(
