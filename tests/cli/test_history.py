@@ -56,7 +56,7 @@ def test_a_pin_that_only_a_replaced_machine_has_comes_back_to_every_hub(tmp_path
         hubs.advance("west", 30)
         last = stripes - 1
         hubs.kill(hubs.machine("north", last), *hubs.machines("east"), *hubs.machines("west"))
-        copies = hubs.home("north").glob(f"data/*/copy-{last}/payloads/*.sealed")
+        copies = tmp_path.glob(f"*/data/*/copy-{last}/payloads/*.sealed")
         for file in [*old & payloads(), *copies]:
             file.unlink()
 
@@ -73,6 +73,30 @@ def test_a_pin_that_only_a_replaced_machine_has_comes_back_to_every_hub(tmp_path
         for region in REGIONS:
             eventually(lambda own=region: history(hubs, "--region", own)["kept"][0]["here"])
             assert export(hubs, pinned, "--region", region) == digest
+
+
+def test_a_pin_that_only_copies_have_comes_back_to_their_holders(tmp_path):
+    settings = "beat = 0.1\ncheckpoint_every = 4\nhistory = 0"
+    with Hubs(tmp_path, settings, stripes=2, spares=1, regions=["north"]) as hubs:
+        hubs.begin("north")
+        pinned = pin_newest(hubs)
+        digest = export(hubs, pinned)
+        eventually(lambda: history(hubs)["kept"][0]["here"])
+        old = list(tmp_path.glob("north/data/*/payloads/*.sealed"))
+        hubs.advance("north", 30)
+
+        def is_copied():
+            copies = {file.name for file in tmp_path.glob("north/data/*/copy-*/payloads/*")}
+            return all(file.name in copies for file in old if file.exists())
+
+        eventually(is_copied)
+        hubs.kill(*hubs.machines("north"))
+        for file in old:
+            file.unlink(missing_ok=True)
+        hubs.serve_all()
+        hubs.advance("north")
+        eventually(lambda: history(hubs)["kept"][0]["here"])
+        assert export(hubs, pinned) == digest
 
 
 def test_history_thins_out_and_a_pin_outlasts_it_and_a_lost_disk(hubs):

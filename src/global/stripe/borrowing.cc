@@ -40,6 +40,10 @@ std::optional<CopyList> ListForCopy(const StepBook& book, const Archive& archive
       list.history.push_back({entry.id, *entry.sealed});
     }
   }
+  for (const WantedPayload& lost : chain.LostHistory()) {
+    if (lost.payload.has_digest())
+      list.history.push_back({{.name = lost.id.name}, {FromProto(lost.payload.digest())}});
+  }
   return list;
 }
 

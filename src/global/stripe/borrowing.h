@@ -25,8 +25,10 @@ Gap GapIn(const PayloadId& id, const std::vector<bool>& present);
 
 // What a copy of a stripe should hold.
 struct CopyList {
-  std::vector<OfferedPayload> chain;    // The newest checkpoint, and the steps after it.
-  std::vector<OfferedPayload> history;  // The other kept versions.
+  std::vector<OfferedPayload> chain;  // The newest checkpoint, and the steps after it.
+  // The other kept versions. One that the holder lacks has no shards: a copy can't get it, but
+  // keeps it for the holder to borrow.
+  std::vector<OfferedPayload> history;
   std::uint64_t checkpoint_bytes = 0;
 };
 // Empty unless the disk rebuilds `sound`, a version at which the model is known to have been right.
