@@ -30,6 +30,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The commands took an unreadable file for an absent one](commands-take-unreadable-for-absent.md)
 - [A NumPy line search in fp16 was stopped near convergence](converged-line-search-is-refused.md)
 - [Members that shared a checkpoint drew the same random numbers](copied-checkpoint-same-batches.md)
+- [A copy deleted the kept version that its holder was about to borrow](copy-drops-a-lacked-pin.md)
 - [A float count that began at zero was refused as a mask (a contract)](count-is-taken-for-a-mask.md)
 - [A large buffer made a sketch's coarsest pass count as the version](counter-spoils-sketch.md)
 - [A C++ site's last steps were lost if one rank was late to `Leave`](cpp-rank-ends-late.md)
@@ -95,7 +96,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`status` counted the vote of a hub whose worker's disk was full](full-worker-counts-as-vote.md)
 - [A decay with another formula ruined the model, and nothing was refused](guessed-decay-ruins-the-run.md)
 - [Guessing loads at NumPy and C++ sites lost honest work (a contract)](guessed-loads.md)
-- [Spares take over when the operator stops many machines (open)](handovers-at-a-planned-stop.md)
+- [Spares take over when the operator stops many machines (partly open)](handovers-at-a-planned-stop.md)
 - [An optimizer that only measures from its first weights was refused](harmless-copies-are-refused.md)
 - [A new head could serve an older version than the one that it replaced](head-serves-older-than-its-rival.md)
 - [A voting head stood aside for a spare that couldn't recover](head-stands-aside-for-stuck-spare.md)
@@ -199,7 +200,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A site's ranks deadlocked after a restart](ranks-deadlock-after-restart.md)
 - [An update was applied whose ranks held different steps](ranks-fold-different-steps.md)
 - [A site's ranks heard different fates](ranks-hear-different-fates.md)
-- [A site's ranks can hear two different refusals of one update (open)](ranks-hear-two-refusals.md)
+- [A site's ranks heard two different refusals of one update](ranks-hear-two-refusals.md)
 - [A DDP site kept a buffer's NaN, and its updates were refused](ranks-keep-a-buffers-nan.md)
 - [A Trainer of several ranks counted its first rank's tokens for all](ranks-tokens-are-miscounted.md)
 - [A read error that passed made a hub overwrite its sound files](read-error-wipes-disk.md)
@@ -225,7 +226,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Fetching kept versions put a thin hub behind again and again](repairs-put-a-thin-hub-behind.md)
 - [Repeating a `restore` let go of the version that undid it](repeated-restore-loses-undo.md)
 - [A buffer that the loop replaced was sent stale, or crashed the step](replaced-buffer-is-not-followed.md)
-- [A replaced head that is cut off begins a new shift from its old version (open)](replaced-head-begins-a-shift.md)
+- [A replaced head that was cut off began a new shift from its old version](replaced-head-begins-a-shift.md)
 - [A site whose optimizer had replaced its masters sent only zeros](replaced-masters.md)
 - [A checkpoint's momentum wasn't checked if it was replayed](replayed-momentum-is-unchecked.md)
 - [A replica of `DataParallel` ran the original model](replica-runs-the-original.md)

@@ -1,4 +1,4 @@
-# Spares take over when the operator stops many machines (open)
+# Spares take over when the operator stops many machines (partly open)
 
 **Found by** an independent test that followed the manual on three regions, each with two stripes and a spare.
 
@@ -11,7 +11,10 @@
 
 **Cause.** A drain is a mark in the head's runtime folder, which a spare doesn't have. A head decides on a handover alone, without knowing that other heads are stopping too.
 
-**Why it is open.** Leaving the handover out would change little, since a spare takes any stripe that has been silent for `takeover_s`. The first case needs the drain in the ledger.
-The second needs the old heads' disks in any case, because a majority of the votes is on them. Neither change was tried. The manual now gives a safe order.
+**Fix of the first case.** A head tells its region's other machines whether it is drained, and a spare that takes its place starts as it last heard.
+We had thought that this needs the drain in the ledger. But upgrades and `restripe` rely on hubs that start undrained, and only a machine that runs can take over.
 
-**Test.** None in the suite.
+**Why the second is open.** Leaving the handover out would change little, since a spare takes any stripe that has been silent for `takeover_s`.
+The run needs the old heads' disks in any case, because a majority of the votes is on them. The manual gives a safe order.
+
+**Test.** `test_spares_carry_a_drain_on_through_a_stop_and_a_crash_until_it_is_resumed`.

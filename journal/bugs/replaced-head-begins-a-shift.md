@@ -1,4 +1,4 @@
-# A replaced head that is cut off begins a new shift from its old version (open)
+# A replaced head that was cut off began a new shift from its old version
 
 **Found by** `headwater-sim --kind sites --spares --seeds 3444` at ab15f52, which fails with "a region was given an older version". The suite runs only the first 100 seeds.
 
@@ -10,4 +10,11 @@ Sites that dial it give it their model of version 2. It replaces that model with
 **Cause.** Before [shifts](../shifts.md), a lost worker restarted the head. A restarted head with no leader offers its region no version that is older than a site's (`Serving::OfferToRegion`).
 A head that only changes its shift still counts as recovered, so it serves at once and skips that rule.
 
-**Not tried.** The first offer of each shift could obey the same rule. The simulator would then have to treat such a shift as it treats a restart with no leader. Its check is unchanged.
+**Fix.** In a region with spares, each shift now begins as a restart does. The head serves once a leader has confirmed its ledger, or every other machine has said that it showed no more.
+Until then its sites train under that rule. The confirmation is asked for while the sites dial.
+
+**Not taken.** To apply only the rule for sites, and serve readers at once. A new reader would still have got the old version, and the simulator's check would have had to allow that.
+
+**Cost.** A cut-off region that loses a machine for good serves no readers until the cut ends, as before shifts. Its sites train on.
+
+**Test.** `Shifts.AHeadThatMayHaveBeenReplacedServesAgainOnlyOnceALeaderConfirmsIt`.

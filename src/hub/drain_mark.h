@@ -1,5 +1,4 @@
-// Lets a drain outlast a crash of the head's process, and nothing else. It lies in the runtime
-// folder.
+// Lets a drain outlast a crash of the head's process. It lies in the runtime folder.
 #pragma once
 
 #include <cstdint>

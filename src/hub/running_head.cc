@@ -38,6 +38,7 @@ class RunningHead final : private HubView, public StripeHost {
 
   Status Start(JournalContents journal) {
     const HubOptions& options = assignment().options;
+    if (assignment().peers.InheritsDrain()) HW_TRY(drain_mark_.Set(true));
     CallWitnesses(journal);
     HW_TRY(Open());
     head_.emplace(config(),
@@ -52,6 +53,7 @@ class RunningHead final : private HubView, public StripeHost {
                             [this] { return shift_.lines && !shift_.lines->cut(); }});
     life_.OnProgress({.votes = head_->agreement().may_vote()});
     Take(links_->crew().TakeTurn().value());
+    assignment().peers.NoteDrain(assignment().stint, drain_mark_.drained());
     if (drain_mark_.drained()) Control([this] { head_->Drain(true); });
     Run();
     return {};
@@ -242,7 +244,7 @@ class RunningHead final : private HubView, public StripeHost {
   }
 
   void OnTick() override {
-    if (assignment().options.has_spares() && !head_->agreement().recovered()) {
+    if (assignment().options.has_spares() && !head_->serving()) {
       if (const auto others = assignment().peers.ShownElsewhere()) head_->OnShownElsewhere(*others);
     }
     head_->OnTick();
@@ -439,6 +441,7 @@ class RunningHead final : private HubView, public StripeHost {
     return Ask([this, drained]() -> Result<Rest> {
       if (shift_.region == nullptr) return NotReady();
       HW_TRY(drain_mark_.Set(drained));
+      assignment().peers.NoteDrain(assignment().stint, drained);
       const bool was_drained = head_->intake() == Intake::kLeavingSites;
       head_->Drain(drained);
       const std::optional<Version>& served = head_->served();

@@ -28,6 +28,22 @@ def drain_and_lose_the_head(hub):
     hub.advances()
 
 
+def test_spares_carry_a_drain_on_through_a_stop_and_a_crash_until_it_is_resumed(hub):
+    output("drain", hub.folder)
+    closing = hub.status()["version"]
+    hub.stop("north")
+    head_is(hub, 1)
+    assert hub.status()["drained"]
+    hub.serve("north")
+    hub.logs(0, "its copy of stripe 0 is warm")
+    hub.kill("north@1")
+    head_is(hub, 0)
+    assert hub.status()["drained"]
+    assert eventually(lambda: hub.status()["version"]) == closing
+    output("resume", hub.folder)
+    hub.advances()
+
+
 def test_a_drain_does_not_come_back_with_a_machine_that_was_a_spare_meanwhile(hub):
     drain_and_lose_the_head(hub)
     hub.serve("north")

@@ -248,6 +248,16 @@ TEST_F(SessionTest, LosesAnUpdateWhoseOtherPartWentToAHubThatIsGone) {
   }
 }
 
+TEST_F(SessionTest, ARestartedRankTakesNoOlderUpdateOfItsPeersForItsOwn) {
+  session_.OnCrew(6);
+  Offer();
+  Connect("hub_nonce: 2");
+  session_.OnPeers(Text{"updates { first_crew: 5 credited_by: 1 }"});
+  EXPECT_THAT(TakeFates(), ElementsAre());
+  session_.OnPeers(Text{"updates { first_crew: 6 credited_by: 1 }"});
+  EXPECT_THAT(TakeFates(), ElementsAre("1-1 refused_closed"));
+}
+
 TEST_F(SessionTest, TakesTheRefusalThatOnlyAnotherRankHeardFromAHubThatIsGone) {
   Upload();
   Connect("hub_nonce: 2");

@@ -16,9 +16,10 @@ constexpr std::uint32_t kMarksInEachShard = 512;
 constexpr double kUsualBytesPerS = 1.1 * kPayloadShare * 7.7e6 / 8 / 10e6 * kValues;
 constexpr std::size_t kReplicas = 5;
 
-ClusterConfig ConfigOf(std::size_t regions) {
+ClusterConfig ConfigOf(std::size_t regions, std::uint32_t stripes) {
   // A marking region's round has four steps.
   ClusterConfig config{.beat = BeatKind::kFastest, .round_steps = 4};
+  config.stripes = stripes;
   for (RegionId region = 0; region < regions; ++region) {
     config.regions.push_back(
         {.name = "hub " + std::to_string(region), .replica = region < kReplicas});
@@ -28,11 +29,12 @@ ClusterConfig ConfigOf(std::size_t regions) {
 
 }  // namespace
 
-PacedRun::PacedRun(std::size_t regions, bool spares)
-    : config_(ConfigOf(regions)),
+PacedRun::PacedRun(std::size_t regions, bool spares, std::uint32_t stripes)
+    : config_(ConfigOf(regions, stripes)),
       layout_(std::make_shared<const Layout>(*Layout::Of({{.name = "w", .shape = {kValues}}}))),
       step_s_(regions, 0.4),
-      world_(1, {.spares = spares, .regions = regions, .replicas = kReplicas}, /*trace=*/false),
+      world_(1, {.spares = spares, .regions = regions, .replicas = kReplicas, .stripes = stripes},
+             /*trace=*/false),
       began_at_(world_.now()),
       checker_(world_, config_, chosen_) {
   for (RegionId region = 0; region < regions; ++region) {
@@ -102,12 +104,17 @@ void PacedRun::Reboot(RegionId region, double after_s) {
   world_.machine(region).disk.LosePower(0);
 }
 
+void PacedRun::RestartWorker(RegionId region, StripeId stripe, double after_s) {
+  world_.AfterOn(region, {}, [stripe](Process& hub) { hub.LoseWorker(stripe); });
+  world_.AfterOn(region, FromSeconds(after_s), [stripe](Process& hub) { hub.GainWorker(stripe); });
+}
+
 void PacedRun::TakeOver(RegionId region, double after_s) {
   Restart(region, after_s);
-  world_.machine(region).head = 1;
+  ++world_.machine(region).head;
   Disk spare{.journal = {.trust = DiskTrust::kNone}};
   spare.TakeCopy(0, world_.machine(region).disk, /*lag=*/1);
-  world_.machine(region).disk = std::move(spare);
+  world_.machine(region).disk.Replace(0, spare);
 }
 
 void PacedRun::TakeOverCold(RegionId region, double after_s) {

@@ -29,7 +29,7 @@ class PacedRun {
   };
 
   // The first five regions are replicas. Hubs start with the first RunUntil.
-  explicit PacedRun(std::size_t regions, bool spares = false);
+  explicit PacedRun(std::size_t regions, bool spares = false, std::uint32_t stripes = 1);
 
   void RunUntil(double at_s);
   void SetLink(RegionId region, double share_of_usual);
@@ -45,7 +45,9 @@ class PacedRun {
     world_.After(FromSeconds(after_s), call);
   }
   void Reboot(RegionId region, double after_s);
-  // Requires spares. One takes the hub's place, with a copy that is one version behind.
+  // Its process ends, while the head runs on.
+  void RestartWorker(RegionId region, StripeId stripe, double after_s);
+  // Requires spares. One takes the head's place, with a copy that is one version behind.
   void TakeOver(RegionId region, double after_s);
   // The same with an empty disk.
   void TakeOverCold(RegionId region, double after_s);

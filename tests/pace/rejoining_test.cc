@@ -55,6 +55,22 @@ TEST_P(Rejoining, ARegionThatGotAsFarAsTheOthersNeitherFallsBackNorDoublesThat) 
 
 INSTANTIATE_TEST_SUITE_P(CutsOfSeconds, Rejoining, testing::Values(25, 50, 100));
 
+TEST(Shifts, AHeadThatMayHaveBeenReplacedServesAgainOnlyOnceALeaderConfirmsIt) {
+  for (const bool spares : {false, true}) {
+    PacedRun run(5, spares, /*stripes=*/2);
+    run.RunUntil(15);
+    run.CutOff(kCut, 20);
+    run.RunUntil(20);
+    ASSERT_TRUE(run.head(kCut).serving());
+    run.RestartWorker(kCut, 1, 2);
+    run.RunUntil(34);
+    EXPECT_EQ(run.head(kCut).serving(), !spares);
+    EXPECT_TRUE(run.region(kCut).adopted());
+    run.RunUntil(45);
+    EXPECT_TRUE(run.head(kCut).serving());
+  }
+}
+
 // A hub is down for some versions, and a site then gives it a model that no version is like.
 class RestartedHub : public testing::Test {
  protected:

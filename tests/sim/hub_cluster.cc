@@ -114,7 +114,7 @@ class HubCluster : public Cluster {
     ledger_checker_.Check(host);
     model_checker_.FollowLedger();
     Head& head = static_cast<WholeHub&>(*machine.process).head();
-    if (world_.spares() && !head.agreement().recovered()) TellOfOtherHeads(host, head);
+    if (world_.spares() && !head.serving()) TellOfOtherHeads(host, head);
     // A machine that has died may have announced itself to a few, who tell of it late.
     World::Require(!head.superseded() || machine.rivalled || head.agreement().displaced(),
                    "a running hub lost its incarnation to a dead process");

@@ -40,7 +40,7 @@ World::World(std::uint64_t seed, Shape shape, bool trace)
       chapter_entries_(2U << (seed % 4)),
       trace_(trace),
       uneven_(shape.uneven),
-      stripes_(shape.striped ? random_.OneOf<std::uint32_t>({2, 3, kMostStripes}) : 1),
+      stripes_(shape.striped ? random_.OneOf<std::uint32_t>({2, 3, kMostStripes}) : shape.stripes),
       regions_(DrawRegions(random_, shape)),
       machines_(regions_.size() * (shape.spares ? random_.OneOf<std::size_t>({2, 2, 3}) : 1)),
       sound_disks_(shape.spares && random_.Chance(0.5)),

@@ -91,8 +91,9 @@ struct Shape {
   bool uneven = false;    // Up to 32 regions, whose links and rounds are far apart.
   bool vouching = false;  // With spares: an operator vouches for heads in the middle of takeovers.
   bool copies = false;    // With spares: most of them start from a copy of the stripe.
-  std::size_t regions = 0;   // Drawn if zero.
-  std::size_t replicas = 0;  // The first regions. Drawn if zero.
+  std::size_t regions = 0;    // Drawn if zero.
+  std::size_t replicas = 0;   // The first regions. Drawn if zero.
+  std::uint32_t stripes = 1;  // Unless `striped` draws them.
 };
 
 // One direction between two machines.

@@ -77,20 +77,19 @@ void Session::OnDisconnect() {
 
 // An update that is sealed already is still offered, so that the hub gives all ranks one answer.
 void Session::OnCrew(std::uint64_t crew) {
+  if (!crew_) next_name_.first_crew = crew;
   if (std::exchange(crew_, crew).value_or(crew) != crew) must_reset_ = true;
 }
 
 void Session::OnPeers(const proto::NewestUpdates& peers) {
   if (!held_) return;  // A rank that has just started had no part in any of it.
   const auto is_own = [this](const proto::NewestUpdate& peer) {
-    return newest_offer_ && peer.last_reset() == newest_offer_->last_reset() &&
-           peer.steps_before() == newest_offer_->steps_before();
+    return newest_offer_ && UpdateName::In(peer) == UpdateName::In(*newest_offer_);
   };
   for (const proto::NewestUpdate& peer : peers.updates()) {
     if (peer.refusal().empty()) continue;
-    const Start start(peer.last_reset(), peer.steps_before());
-    const bool is_earlier =
-        earlier_news_ && start == Start(earlier_news_->last_reset(), earlier_news_->steps_before());
+    const UpdateName name = UpdateName::In(peer);
+    const bool is_earlier = earlier_news_ && name == UpdateName::In(*earlier_news_);
     const std::uint64_t update = updates_ - (is_earlier ? 1 : 0);
     if ((is_own(peer) || is_earlier) && fates_.unheard(update)) {
       proto::Receipt receipt;
@@ -99,8 +98,8 @@ void Session::OnPeers(const proto::NewestUpdates& peers) {
       receipt.set_refusal(peer.refusal());
       TakeReceipt(receipt);
       abandoned_ = std::max(abandoned_, update);
-    } else if (heard_of_ < start) {
-      heard_of_ = start;
+    } else if (heard_of_ < name) {
+      heard_of_ = name;
       fates_.OnPeersRefused(peer.refusal());
     }
   }
@@ -176,8 +175,7 @@ std::uint64_t Session::BeginSeal(const Work& work) {
   offer.set_update(++updates_);
   offer.set_tokens(work.tokens);
   offer.set_steps(work.steps - work.empty_steps);
-  offer.set_last_reset(last_reset_);
-  offer.set_steps_before(std::exchange(steps_before_, steps_before_ + work.steps));
+  next_name_.PutIn(offer);
   offer.set_base_version(work.base_version);
   // Empty steps may have reported some too.
   for (const float share : work.decay) {
@@ -193,9 +191,9 @@ std::uint64_t Session::BeginSeal(const Work& work) {
   *offer.mutable_trained() = stock_.OnSeal(updates_);
   fates_.OnSealed(updates_);
   newest_news_.Clear();
-  newest_news_.set_last_reset(offer.last_reset());
-  newest_news_.set_steps_before(offer.steps_before());
-  heard_of_ = {offer.last_reset(), offer.steps_before()};
+  next_name_.PutIn(newest_news_);
+  heard_of_ = next_name_;
+  next_name_.steps_before += work.steps;
   untaken_ = offer;
   sealing_ = true;
   return updates_;
@@ -263,7 +261,7 @@ Fingerprints Session::constants() const {
 
 std::uint64_t Session::reset_due() const {
   const bool due = must_reset_ || last_refused_ > recovered_from_;
-  return due ? std::max(last_reset_ + 1, last_refused_) : 0;
+  return due ? std::max(next_name_.last_reset + 1, last_refused_) : 0;
 }
 
 bool Session::OnApplied(const Restore& restore) {
@@ -276,8 +274,7 @@ bool Session::OnApplied(const Restore& restore) {
 
 void Session::OnReset(std::uint64_t refused_update) {
   recovered_from_ = updates_;
-  last_reset_ = refused_update;
-  steps_before_ = 0;
+  next_name_ = {.last_reset = refused_update};
   must_reset_ = false;
   shown_restore_ = applied_restore_.value_or(Restore());
 }

@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/update_name.h"
 #include "client/site/fates.h"
 #include "client/site/stock.h"
 #include "headwater/result.h"
@@ -119,9 +120,6 @@ class Session {
   [[nodiscard]] const proto::ModelSpec& runs_model() const { return runs_model_; }
 
  private:
-  // Where an update's steps begin, as in proto::Offer. It is the same for all ranks.
-  using Start = std::pair<std::uint64_t, std::uint64_t>;
-
   void DropNewest(const std::string& reason = Fates::kLostWithHub);
   void TakeReceipt(const proto::Receipt& receipt);
 
@@ -153,7 +151,7 @@ class Session {
   std::optional<proto::Offer> newest_offer_;
   proto::NewestUpdate newest_news_;                  // Of that one.
   std::optional<proto::NewestUpdate> earlier_news_;  // Of the one before.
-  std::optional<Start> heard_of_;  // The site's newest update, also if this rank has no part.
+  std::optional<UpdateName> heard_of_;  // The site's newest update, also if this rank has no part.
   bool sealing_ = false;
   bool awaits_credit_ = false;
   std::uint64_t settled_ = 0;
@@ -161,8 +159,7 @@ class Session {
 
   std::uint64_t last_refused_ = 0;
   std::uint64_t recovered_from_ = 0;  // The weights have been reset since this update.
-  std::uint64_t last_reset_ = 0;      // These two are as in proto::Offer.
-  std::uint64_t steps_before_ = 0;
+  UpdateName next_name_;
   Fates fates_;
   Stock stock_{hello_.session()};
 };

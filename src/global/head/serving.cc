@@ -12,14 +12,21 @@ constexpr Duration kLeaderWait = 3s;
 
 }  // namespace
 
+// Spares may have replaced a head while it lacked a worker, just as while it was down.
+void Serving::Suspend() {
+  served_.reset();
+  if (tenancy_.has_spares() && agreement_.recovered()) ticket_ = agreement_.Confirm();
+}
+
 bool Serving::OnShownElsewhere(const Shown& others) {
-  if (agreement_.recovered() || !leaderless() || !tenancy_.may_show() || !shown_ ||
+  if ((agreement_.recovered() && !ticket_) || !leaderless() || !tenancy_.may_show() || !shown_ ||
       shown_->number < others.version || context_.ledger.size() < others.entries ||
       !agreement_.TrustOwnLedger()) {
     return false;
   }
   context_.log.info("no spare has been further than this disk, so it serves without a leader");
   must_reach_ = shown_->number;
+  ticket_.reset();
   return true;
 }
 
@@ -44,7 +51,8 @@ void Serving::Advance() {
     must_reach_ = shown_ ? std::max<VersionNumber>(shown_->number, tenancy_.shown_by_others())
                          : context_.ledger.version();
   }
-  if (!caught_up() || !tenancy_.may_show() || (!served_ && !belongs())) return;
+  if (ticket_ && agreement_.Confirmed(*ticket_)) ticket_.reset();
+  if (ticket_ || !caught_up() || !tenancy_.may_show() || (!served_ && !belongs())) return;
   if (!served_) context_.log.info("serving from version {}", lockstep_.applied()->number);
   NoteShown(lockstep_.applied());
   served_ = lockstep_.applied();

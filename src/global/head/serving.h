@@ -29,7 +29,7 @@ class Serving {
   // Call it after each tick of the agreement.
   void NoteLeader();
   // The stripes are new, so it shows nothing until they are back where it was.
-  void Suspend() { served_.reset(); }
+  void Suspend();
   // Begins to serve, or moves on to the version that the stripes hold, if the rule allows it.
   void Advance();
   // The version that the region may train from, if all stripes hold it.
@@ -69,6 +69,8 @@ class Serving {
   std::optional<Version> shown_;
   std::optional<VersionNumber> must_reach_;  // The most that any process here may have shown.
   std::optional<Version> served_;
+  // Of Agreement::Confirm, from a shift's beginning until it knows that it wasn't replaced by then.
+  std::optional<std::uint64_t> ticket_;
   VersionNumber offered_ = 0;  // To the region, without serving it.
   Instant led_at_;             // When it last had a leader, or started.
 };

@@ -30,6 +30,7 @@ class Tenancy {
     taken_at_ = standing.moved_at;
   }
 
+  [[nodiscard]] bool has_spares() const { return machine_.has_value(); }
   [[nodiscard]] bool may_show() const { return !machine_ || granted_; }
   // By the ledger so far, no other machine has shown a later version.
   [[nodiscard]] VersionNumber shown_by_others() const {

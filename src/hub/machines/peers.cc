@@ -82,6 +82,7 @@ Frame FrameOf(const Stance& stance, std::uint64_t start, const proto::MachineFil
   if (stance.vacates) frame.mutable_stance()->set_vacates(*stance.vacates);
   frame.mutable_stance()->set_listens(stance.listens);
   frame.mutable_stance()->set_takes_over(stance.takes_over);
+  if (stance.drained) frame.mutable_stance()->set_drained(*stance.drained);
   if (stance.shown) {
     frame.mutable_stance()->mutable_shown()->set_entries(stance.shown->entries);
     frame.mutable_stance()->mutable_shown()->set_version(stance.shown->version);
@@ -111,6 +112,7 @@ Stance StanceIn(const Frame::Stance& told) {
       .listens = told.listens(),
       .takes_over = told.takes_over()};
   if (told.has_vacates()) stance.vacates = told.vacates();
+  if (told.has_drained()) stance.drained = told.drained();
   if (told.has_shown()) stance.shown = Shown{told.shown().entries(), told.shown().version()};
   if (told.has_scouted()) stance.scouted = told.scouted();
   if (told.has_claim()) stance.claim = Claim{told.claim().stripe(), told.claim().incarnation()};
@@ -438,6 +440,18 @@ bool Peers::Vacate(std::uint64_t serial) {
 void Peers::NoteShown(std::uint64_t serial, const Shown& shown, bool serves) {
   const std::scoped_lock lock(mutex_);
   placement_.NoteShown(shown, serves && serial == placement_.stint());
+}
+
+// The operator may stop this machine as soon as it has answered.
+void Peers::NoteDrain(std::uint64_t serial, bool drained) {
+  const std::scoped_lock lock(mutex_);
+  if (serial == placement_.stint()) placement_.NoteDrain(drained);
+  Announce();
+}
+
+bool Peers::InheritsDrain() const {
+  const std::scoped_lock lock(mutex_);
+  return placement_.InheritsDrain();
 }
 
 std::optional<Shown> Peers::ShownElsewhere() const {

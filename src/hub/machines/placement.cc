@@ -39,6 +39,8 @@ void Placement::OnHeard(MachineId from, const Stance& stance) {
       !(stance.listens && TakesOver())) {
     Become(std::nullopt);
   }
+  if (stance.drained && HolderOf(0) == from && !(claim_ && claim_->stripe == 0))
+    inherits_drain_ = *stance.drained;
 }
 
 // A new worker has its part of the rounds that the hub has made since the takeover, and no other
@@ -167,7 +169,13 @@ void Placement::RaiseIncarnation(std::uint64_t incarnation) {
 void Placement::NoteShown(const Shown& shown, bool serves) {
   shown_.Raise(shown);
   serves_ = serves;
+  has_served_ = has_served_ || serves;
   knows_shown_ = knows_shown_ || serves;
+}
+
+void Placement::NoteDrain(bool drained) {
+  drained_ = drained;
+  inherits_drain_ = false;
 }
 
 void Placement::Supersede() {
@@ -211,7 +219,8 @@ Stance Placement::stance() const {
                      .takes_more = clock_.now() >= takes_copies_at_},
           .slow_disk = slowness_ >= kSlowerThanSpare / 10,
           .listens = !settled_,
-          .takes_over = TakesOver()};
+          .takes_over = TakesOver(),
+          .drained = drained_};
 }
 
 std::optional<StripeId> Placement::StripeToScout() const {
@@ -232,9 +241,12 @@ std::optional<Shown> Placement::ShownElsewhere() const {
   Shown most;
   for (MachineId machine = 0; machine < rules_.machines; ++machine) {
     if (machine == rules_.self) continue;
-    const std::optional<Shown> shown = StanceOf(machine).value_or(Stance()).shown;
-    if (!shown) return std::nullopt;
-    most.Raise(*shown);
+    const Stance other = StanceOf(machine).value_or(Stance());
+    // A worker that has only restarted still has its claim from this head's last shift.
+    const bool stayed = has_served_ && other.claim && other.claim->stripe != 0 &&
+                        other.claim->incarnation == claim_.value().incarnation;
+    if (!other.shown && !stayed) return std::nullopt;
+    most.Raise(other.shown.value_or(Shown()));
   }
   return most;
 }
@@ -305,7 +317,8 @@ void Placement::Become(std::optional<Claim> claim) {
   superseded_at_.reset();
   isolated_at_.reset();
   scouted_.reset();
-  serves_ = at_work_ = false;
+  drained_.reset();
+  serves_ = has_served_ = at_work_ = false;
   ++stint_;
 }
 

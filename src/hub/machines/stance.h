@@ -35,6 +35,7 @@ struct Stance {
   std::optional<StripeId> vacates;  // It is stopping, and a spare may take this stripe at once.
   bool listens = false;             // It has just started, and doesn't act on its claim yet.
   bool takes_over = false;          // A new head that can recover without the one it replaces.
+  std::optional<bool> drained;      // Only a head that has started says.
 
   friend bool operator==(const Stance&, const Stance&) = default;
 };

@@ -103,8 +103,7 @@ void Collector::RefuseUnseen(const SiteEntry& site, const std::string& reason, I
   }
   proto::ToSite message;
   proto::NewestUpdate& refused = *message.mutable_peers()->add_updates();
-  refused.set_last_reset(exchange.start().first);
-  refused.set_steps_before(exchange.start().second);
+  exchange.name().PutIn(refused);
   refused.set_refusal(reason);
   for (const auto& [index, rank] : site.ranks) {
     if (!exchange.due().contains(index)) driver_.Send(rank.connection, message);

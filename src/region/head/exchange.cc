@@ -29,7 +29,7 @@ bool Exchange::Offer(const Applicant& rank, const proto::Offer& offer) {
   std::transform(offer.decay().begin(), offer.decay().end(), update_.decay.begin(),
                  update_.decay.begin(), std::ranges::max);
   steps_.at(rank.rank) = offer.steps();
-  starts_.emplace(offer.last_reset(), offer.steps_before());
+  names_.insert(UpdateName::In(offer));
   if (offer.has_loss() && std::abs(offer.loss()) <= kLargestLoss) {
     update_.loss = std::lerp(update_.loss.value_or(0), double{offer.loss()}, 1 / ++losses_);
   }
@@ -64,7 +64,7 @@ std::string Exchange::Fault() const {
         "restarted or cut off, or they don't all take the same StepPlan",
         fewest - steps_.begin(), *fewest, most - steps_.begin(), *most);
   }
-  if (starts_.size() > 1) {
+  if (names_.size() > 1) {
     return "its ranks offered different steps, though equally many. One of them was restarted or "
            "cut off, or they don't all take the same StepPlan";
   }

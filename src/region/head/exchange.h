@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/update_name.h"
 #include "proto/site.pb.h"
 #include "region/head/roster.h"
 
@@ -38,8 +39,8 @@ class Exchange {
   // The ranks that have offered a part, with their numbers for it.
   [[nodiscard]] const std::map<std::uint32_t, std::uint64_t>& due() const { return due_; }
 
-  // Offer's last_reset and steps_before. The latest, if the ranks differ. Requires an offer.
-  [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> start() const { return *starts_.rbegin(); }
+  // The latest, if the ranks differ. Requires an offer.
+  [[nodiscard]] const UpdateName& name() const { return *names_.rbegin(); }
 
   // Once all have answered: why the update is refused unseen. Empty if it isn't.
   [[nodiscard]] std::string Fault() const;
@@ -53,8 +54,8 @@ class Exchange {
   std::optional<std::uint32_t> counted_rank_;
   std::vector<std::uint64_t> steps_;  // By rank.
   std::uint32_t longest_ = 0;         // The lowest rank of those with the most steps.
-  std::set<std::pair<std::uint64_t, std::uint64_t>> starts_;  // Where the ranks' steps begin.
-  double losses_ = 0;                                         // The ranks that have reported one.
+  std::set<UpdateName> names_;
+  double losses_ = 0;  // The ranks that have reported one.
   SiteUpdate update_;
 };
 
