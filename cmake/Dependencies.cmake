@@ -8,6 +8,10 @@ find_package(spdlog REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
+# Debian's libspdlog has parts of an older fmt, whose "{:?}" aborts on text that ends in half a
+# character. The loader takes each function from the first library that has it.
+add_link_options("LINKER:--push-state,--no-as-needed,$<TARGET_LINKER_FILE:fmt::fmt>,--pop-state")
+
 add_library(asio INTERFACE)
 # By itself, Asio finds aligned_alloc only in files that include a standard header first. Memory
 # from one file's `new` could then reach another's `free`.

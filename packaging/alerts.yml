@@ -127,23 +127,24 @@ groups:
           summary: "Site {{ $labels.site }} of {{ $labels.region }} claims far more tokens than its peers"
           action: "`headwater status` has its figures. Mend its count, or give its true one to `headwater cap`."
 
-      # Its value is the version to go back to. Only a hub that sees a spike has this series, and one
-      # that is cut off never hears of the restore.
+      # Its value is the version to go back to. Only a hub that sees a spike, in the sites' loss or an
+      # evaluator's, has this series. One that is cut off never hears of the restore.
       - alert: HeadwaterLossSpike
         expr: min by (run) (headwater_last_good_kept_version unless headwater_has_leader == 0)
         labels: {severity: page}
         annotations:
-          summary: "The training loss of {{ $labels.run }} has spiked"
+          summary: "The loss of {{ $labels.run }} has spiked"
           action: >-
             {{ if lt $value 0.0 }}No kept version is known to be good. See `headwater status`.
-            {{- else }}The last good kept version is {{ printf "%.0f" $value }}, by the losses that sites
-            reported from it. Mend the cause, then
+            {{- else }}The last good kept version is {{ printf "%.0f" $value }}. `headwater status` gives
+            the evidence. Mend the cause, then
             `headwater restore DIR {{ printf "%.0f" $value }}`.{{ end }}
 
       - alert: HeadwaterVersionsInDoubt
         expr: >
           max by (run) (headwater_versions_in_doubt == 1
-            unless headwater_loss_spike == 1 unless headwater_has_leader == 0)
+            unless headwater_loss_spike == 1 unless headwater_evaluated_loss_spike == 1
+            unless headwater_has_leader == 0)
         for: 1m
         labels: {severity: warning}
         annotations:

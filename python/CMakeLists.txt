@@ -6,8 +6,8 @@ execute_process(COMMAND ${Python_EXECUTABLE} -m nanobind --cmake_dir OUTPUT_VARI
 find_package(nanobind CONFIG REQUIRED)
 
 # From Python 3.12 on, a wheel's module serves every later version too.
-nanobind_add_module(_native STABLE_ABI NB_STATIC NB_SUPPRESS_WARNINGS bindings/module.cc)
-target_link_libraries(_native PRIVATE hw_client)
+nanobind_add_module(_native STABLE_ABI NB_STATIC NB_SUPPRESS_WARNINGS bindings/module.cc bindings/reading.cc)
+target_link_libraries(_native PRIVATE hw_client hw_reader)
 target_link_options(_native PRIVATE -Wl,--exclude-libs,ALL)
 
 if(NOT SKBUILD)

@@ -57,6 +57,13 @@ proto::Manifest Next(const Ledger& ledger, const ClusterConfig& config, const Di
   *manifest.mutable_payload() = JoinParts(parts);
   manifest.mutable_rule()->set_rate(0.5F);
   manifest.set_steps(8);
+  manifest.set_time_s(1'700'000'000 + 3 * version);
+  manifest.mutable_link_use()->Resize(static_cast<int>(config.regions.size()), 900);
+  if (version % 20 == 19) {
+    proto::Evaluation& evaluation = *manifest.add_evaluations();
+    evaluation.set_version(version - 19);
+    evaluation.add_figures()->set_name("loss");
+  }
   if (version == 0) *manifest.mutable_model() = ToProto(std::vector{kWeights});
   if (version > 0) *manifest.add_attested() = ToProto(Version{version - 1, zeros});
   for (RegionId region = 0; region < config.regions.size(); ++region) {

@@ -4,8 +4,10 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -64,6 +66,15 @@ struct IncarnationGrant {
   std::uint64_t incarnation = 0;
 };
 
+// What an evaluator has measured on a version, by name. A value may be NaN or infinite.
+using Figures = std::map<std::string, double>;
+
+struct Evaluation {
+  std::uint64_t version = 0;
+  std::string reporter;  // The name in its credential.
+  Figures figures;
+};
+
 // One chosen manifest. An entry without a step leaves the version as it was.
 struct LedgerEntry {
   std::uint64_t index = 0;  // From 1.
@@ -82,6 +93,7 @@ struct LedgerEntry {
   double size = 0;
   std::vector<Judgement> judgements;
   std::vector<IncarnationGrant> grants;
+  std::vector<Evaluation> evaluations;  // Of earlier versions.
 };
 
 struct Model {
@@ -89,6 +101,23 @@ struct Model {
   std::vector<TensorSpec> tensors;
   std::vector<std::vector<float>>
       values;  // One for each tensor, with a value's floats side by side.
+};
+
+// A version that the hub keeps for as long as this object lives, and the hub hears its process.
+class HeldVersion {
+ public:
+  // Takes a tensor's values from `first` on. Each stripe calls it from a thread of its own.
+  using Sink =
+      std::function<Status(std::size_t tensor, std::uint64_t first, std::span<const float> values)>;
+
+  virtual ~HeldVersion() = default;
+
+  [[nodiscard]] virtual const Version& version() const = 0;
+  [[nodiscard]] virtual const Progress& progress() const = 0;  // Of the run, at this version.
+  [[nodiscard]] virtual const std::vector<TensorSpec>& tensors() const = 0;
+  // Passes the float parameters to `sink` as they come, and returns the other tensors. The sink may
+  // take any time. What it got is right only if the call succeeds. Any thread may call it.
+  [[nodiscard]] virtual Result<Model> Read(const Sink& sink) const = 0;
 };
 
 // One connection, for one thread. A hub that has not recovered answers kUnavailable to all but
@@ -120,6 +149,16 @@ class Reader {
   // ReadVersion, or ReadNewest without a number, for a model that doesn't fit in memory. All of it
   // is fetched and checked against its digest, but only the wanted tensors get values.
   virtual Result<Model> ReadTensors(std::optional<std::uint64_t> number, const Choice& choose) = 0;
+
+  // Holds that version, or the newest. Fails as ReadVersion does.
+  virtual Result<std::unique_ptr<HeldVersion>> Hold(std::optional<std::uint64_t> number) = 0;
+  // Holds the version that an evaluator should take after `last`, or gives null if there is none
+  // yet. That is the next pinned one, or else the newest kept one, or else the newest.
+  virtual Result<std::unique_ptr<HeldVersion>> HoldNext(std::uint64_t last) = 0;
+  // Waits until the ledger has the figures, also through a failover. Figures that it gives up on
+  // may still get there. It asks `give_up` many times a second, unless the hub is silent.
+  virtual Status Report(std::uint64_t version, const Figures& figures,
+                        const std::function<bool()>& give_up) = 0;
 };
 
 }  // namespace headwater

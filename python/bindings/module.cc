@@ -24,6 +24,8 @@
 #include "numeric/codec.h"
 #include "numeric/fingerprint.h"
 #include "python_device.h"
+#include "raise.h"
+#include "reading.h"
 #include "sampler.h"
 
 namespace headwater {
@@ -34,29 +36,6 @@ using Array = nb::ndarray<nb::c_contig, nb::device::cpu>;
 using PlanTuple = std::tuple<bool, bool, std::uint64_t>;
 using PieceTuples = std::vector<std::vector<std::tuple<std::uint64_t, std::uint64_t>>>;
 using VersionTuple = std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>;
-
-// Needs the GIL.
-[[noreturn]] void Raise(const Error& error) {
-  // A cancelled wait may have left a signal handler's exception set.
-  if (PyErr_Occurred() == nullptr) {
-    const char* name = error.code == ErrorCode::kRefused       ? "RefusedError"
-                       : error.code == ErrorCode::kUnavailable ? "UnavailableError"
-                                                               : "HeadwaterError";
-    const nb::object type = nb::module_::import_("headwater.errors").attr(name);
-    PyErr_SetString(type.ptr(), error.message.c_str());
-  }
-  throw nb::python_error();
-}
-
-template <typename Call>
-auto WithoutGil(Call call) {
-  auto result = [&] {
-    const GilRelease release;
-    return call();
-  }();
-  if (!result.ok()) Raise(result.error());
-  return result;
-}
 
 // A name in a safetensors file, or "I64 exact". Layout refuses the index of one that isn't found.
 DType TypeNamed(const std::string& name) {
@@ -257,18 +236,10 @@ void BindTraining(nb::class_<PythonSite>& site) {
 }
 
 void BindState(nb::class_<PythonSite>& site) {
-  site.def("version", [](PythonSite& self) {
-    const Version version = self.site()->version();
-    return std::tuple(version.number, version.digest.Hex());
-  });
+  site.def("version", [](PythonSite& self) { return TupleOf(self.site()->version()); });
   site.def("constants", [](PythonSite& self) { return self.site()->constants(); });
   site.def("run_is_new", [](PythonSite& self) { return self.site()->run_is_new(); });
-  site.def("progress", [](PythonSite& self) {
-    const Progress progress = self.site()->progress();
-    return std::tuple(progress.steps, progress.tokens, std::string(NameOf(progress.unit)),
-                      progress.restore.version, progress.restore.from,
-                      progress.restore.undone_steps, progress.rewinds);
-  });
+  site.def("progress", [](PythonSite& self) { return TupleOf(self.site()->progress()); });
   site.def(
       "next_event", [](PythonSite& self) { return self.events().Next(); },
       nb::call_guard<GilRelease>());
@@ -295,6 +266,7 @@ NB_MODULE(_native, module) {
   BindTraining(site);
   BindState(site);
   BindEdits(module, Raise);
+  BindReading(module);
   nb::class_<Fingerprinter>(module, "Fingerprinter")
       .def(nb::init<std::uint64_t, double>())
       .def("add",

@@ -3,7 +3,8 @@
     import headwater
     site = headwater.join(model, optimizer, "hub.example:7401")
 
-`join` is for PyTorch, and `ArraySite` for NumPy arrays. Only `join` imports torch.
+`join` is for PyTorch, and `ArraySite` for NumPy arrays. `Reader` follows versions without
+training. Only what is given a PyTorch model imports torch.
 """
 
 from typing import TYPE_CHECKING
@@ -11,6 +12,7 @@ from typing import TYPE_CHECKING
 from headwater.arrays import ArraySite
 from headwater.data import Data
 from headwater.errors import HeadwaterError, RefusedError, UnavailableError
+from headwater.reader import HeldVersion, Reader
 from headwater.records import Place, Progress, Receipt, Version
 from headwater.samplers import Batches, Stream
 from headwater.site import Site
@@ -32,8 +34,10 @@ __all__ = [
     "Batches",
     "Data",
     "HeadwaterError",
+    "HeldVersion",
     "Place",
     "Progress",
+    "Reader",
     "Receipt",
     "RefusedError",
     "Site",

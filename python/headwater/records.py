@@ -31,6 +31,13 @@ class Progress:
     rewinds: int = 0
 
 
+def progress_of(native: tuple[float, int, str, int, int, float, int]) -> Progress:
+    steps, tokens, unit, restored_at, restored_from, undone, rewinds = native
+    return Progress(
+        round(steps), tokens, unit or None, restored_at, restored_from, round(undone), rewinds
+    )
+
+
 @dataclass(frozen=True)
 class Receipt:
     """What is known of this site's updates `first_update` to `last_update`, from 1."""

@@ -19,7 +19,7 @@ from headwater.data import Data, check_count
 from headwater.ending import Ending, cancelled_at_exit
 from headwater.errors import HeadwaterError, UnavailableError
 from headwater.events import EventPump, Record, say
-from headwater.records import Progress, Receipt, Version
+from headwater.records import Progress, Receipt, Version, progress_of
 from headwater.samplers import Batches, Part, Row, Stream
 from headwater.settings import Settings
 from headwater.supply import Numbers, Supply
@@ -120,10 +120,7 @@ class Site:
         """Where a late or restarted site should put its schedule and its data."""
         if self._final:
             return self._final[1]
-        steps, tokens, unit, restored_at, restored_from, undone, rewinds = self._native.progress()
-        return Progress(
-            round(steps), tokens, unit or None, restored_at, restored_from, round(undone), rewinds
-        )
+        return progress_of(self._native.progress())
 
     @property
     def receipts(self) -> list[Receipt]:

@@ -28,6 +28,7 @@ int Main(int count, char** words) {
   AddUp(line);
   AddStatus(line);
   AddLedger(line);
+  AddTensorBoard(line);
   AddMembers(line);
   AddData(line);
   AddExport(line);

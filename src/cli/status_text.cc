@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "cli/output.h"
 #include "monitor/builds.h"
@@ -38,6 +39,18 @@ std::string HealthLine(const Diagnosis& found) {
   return fmt::format("{}. Updates are of size {:.3g} a step.\n", loss, found.newest.size());
 }
 
+std::string FigureLines(const Diagnosis& found) {
+  std::map<std::uint64_t, std::vector<std::string>, std::greater<>> by_version;
+  for (const proto::RunHealth::Figure& figure : found.figures) {
+    by_version[figure.version()].push_back(
+        fmt::format("{} {:.4g}", Printable(figure.name()), figure.value()));
+  }
+  std::string text;
+  for (const auto& [version, figures] : by_version)
+    text += fmt::format("Version {} was evaluated: {}.\n", version, fmt::join(figures, ", "));
+  return text;
+}
+
 std::string Headline(const proto::Picture& picture, const Diagnosis& found) {
   std::string text = fmt::format("Run {} is {}", picture.run(),
                                  found.state == "stalled" ? "STALLED" : found.state);
@@ -56,7 +69,7 @@ std::string Headline(const proto::Picture& picture, const Diagnosis& found) {
              found.leader ? "Led by " + Printable(*found.leader) : "No hub leads", found.voting,
              found.replicas, Short(found.goodput_tokens_s), found.working_sites,
              found.working_sites == 1 ? "" : "s") +
-         HealthLine(found);
+         HealthLine(found) + FigureLines(found);
 }
 
 Row RowOf(const proto::Picture& picture, std::uint32_t id, const Diagnosis& found, bool striped) {

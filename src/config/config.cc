@@ -73,7 +73,7 @@ void ReadHub(const toml::table& table, Mistake& mistake, ClusterConfig& config) 
   const Section section(
       table, "[hub]", mistake,
       {"wan_bits", "lan_bits", "model_bits", "beat", "round_steps", "outer_rate", "outer_momentum",
-       "own_share", "checkpoint_every", "history", "stripes", "takeover_s"});
+       "own_share", "checkpoint_every", "history", "keep_every_tokens", "stripes", "takeover_s"});
   config.wan_bits =
       section.Get<double>("wan_bits", "a number from 0.25 to 4, or 8, or 32", ValidWanBits);
   ReadBeat(section, config);
@@ -85,6 +85,7 @@ void ReadHub(const toml::table& table, Mistake& mistake, ClusterConfig& config) 
   Set(config.own_share, section.Between("own_share", 0.0F, 1.0F));
   Set(config.checkpoint_every, section.Between<std::uint64_t>("checkpoint_every", 1, 100'000));
   Set(config.history, section.Between<std::uint32_t>("history", 0, kMaxHistory));
+  config.keep_every_tokens = section.Between<std::uint64_t>("keep_every_tokens", 1, 1e18);
   Set(config.stripes, section.Between<std::uint32_t>("stripes", 1, kMaxStripes));
   Set(config.lan_bits, section.Get<int>("lan_bits", "4, 5, 8 or 32", ValidLanBits));
   if (config.lan_bits == 32) config.model_bits = 32;

@@ -106,7 +106,9 @@ struct ClusterConfig {
 
   std::uint64_t checkpoint_every = 32;  // In versions.
   std::uint32_t history = 10;           // How many older versions are kept, pins apart.
-  std::uint32_t stripes = 1;            // K.
+  std::optional<std::uint64_t>
+      keep_every_tokens;      // The version that passes each multiple is pinned.
+  std::uint32_t stripes = 1;  // K.
   // How long a stripe may have no live machine before a spare takes it.
   Duration takeover = std::chrono::seconds(2);
 

@@ -52,6 +52,7 @@ void ForEachStartKey(const auto& visit) {
   visit("history", &ClusterConfig::history);
   visit("first_weights", &ClusterConfig::first_weights);
   visit("takeover_s", &ClusterConfig::takeover);
+  visit("keep_every_tokens", &ClusterConfig::keep_every_tokens);
 }
 
 template <typename Value>

@@ -57,6 +57,8 @@ class Lobby final : private HubView, private StripeView, private regional::SiteC
   Error NotReady() { return CannotAnswerYet(assignment_.monitor.status().waiting_for); }
   Result<Rest> Drain(bool /*drained*/) override { return NotReady(); }
   Status Vouch() override { return NotReady(); }
+  Result<bool> Record(const proto::Evaluation& /*evaluation*/) override { return NotReady(); }
+  Result<Held> Hold(std::uint64_t /*version*/) override { return NotReady(); }
   [[nodiscard]] StripeId stripe() const override { return assignment_.stripe; }
   [[nodiscard]] std::vector<std::string> addresses() const override { return {}; }
   Result<std::vector<TensorSpec>> Tensors() override { return NotReady(); }

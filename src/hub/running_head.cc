@@ -50,7 +50,12 @@ class RunningHead final : private HubView, public StripeHost {
                   HeadPorts{mesh(), *spdlog::default_logger(), Clock::now, store().journal(), idle_,
                             std::bind_front(&RunningHead::OrderGlobal, this),
                             [] { return std::time(nullptr); },
-                            [this] { return shift_.lines && !shift_.lines->cut(); }});
+                            [this] { return shift_.lines && !shift_.lines->cut(); },
+                            [this] {
+                              const Rates rates = assignment().monitor.rates();
+                              return std::max(rates.mean_out_mbit_s, rates.mean_in_mbit_s) *
+                                     config().stripes;
+                            }});
     life_.OnProgress({.votes = head_->agreement().may_vote()});
     Take(links_->crew().TakeTurn().value());
     assignment().peers.NoteDrain(assignment().stint, drain_mark_.drained());
@@ -381,6 +386,13 @@ class RunningHead final : private HubView, public StripeHost {
     return Ask([this, query]() -> Result<proto::DataAnswer> {
       if (!head_->serving()) return NotReady();
       return head_->data().Ask(query);
+    });
+  }
+
+  Result<bool> Record(const proto::Evaluation& evaluation) override {
+    return Ask([this, evaluation]() -> Result<bool> {
+      if (!head_->serving()) return NotReady();
+      return head_->evaluations().Ask(evaluation);
     });
   }
 

@@ -296,6 +296,12 @@ Status StripeHost::ReadValues(const proto::Question::Pull& pull, const Sink& tak
   return {};
 }
 
+Result<StripeView::Held> StripeHost::Hold(std::uint64_t version) {
+  const auto recipe = Ask([this, version] { return stripe_->versions().Hold(version); });
+  HW_TRY(recipe);
+  return Held(*recipe);
+}
+
 void StripeHost::Tick() {
   ticker_.expires_after(assignment_.stripe == 0 ? kTick : kWorkersTick);
   ticker_.async_wait([this](const asio::error_code& error) {

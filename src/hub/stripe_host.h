@@ -117,6 +117,7 @@ class StripeHost : private Jobs, private StripeView {
  private:
   void Post(Queue queue, std::function<void()> job, std::function<void()> done) override;
   [[nodiscard]] StripeId stripe() const override { return assignment_.stripe; }
+  Result<Held> Hold(std::uint64_t version) override;
   [[nodiscard]] std::vector<std::string> addresses() const override;
   Status ReadValues(const proto::Question::Pull& pull, const Sink& take) override;
 

@@ -99,6 +99,7 @@ class Ledger {
   [[nodiscard]] Result<Progress> ProgressAt(VersionNumber version) const;
   [[nodiscard]] Progress progress() const { return state_.progress; }
   [[nodiscard]] proto::RunHealth health() const { return state_.health.Report(*tip().kept); }
+  [[nodiscard]] const Evaluations& evaluations() const { return state_.health.evaluations(); }
   [[nodiscard]] std::vector<Throughput> ClaimsBeside(RegionId region) const {
     return state_.health.ClaimsBeside(region);
   }

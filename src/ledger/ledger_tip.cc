@@ -6,6 +6,7 @@
 #include "base/convert.h"
 #include "base/layout.h"
 #include "base/try.h"
+#include "work/figures.h"
 
 namespace headwater {
 namespace {
@@ -68,11 +69,19 @@ Status AdvanceHistory(LedgerTip& next, const proto::Manifest& manifest) {
 
 }  // namespace
 
+std::size_t CountMilestones(const KeptVersions& kept) {
+  return std::ranges::count_if(kept, [](const auto& each) { return each.second.milestone(); });
+}
+
 Status LedgerTip::Take(const proto::Manifest& manifest, const Digest& digest) {
   if (manifest.index() != size + 1 || FromProto(manifest.parent()) != head) {
     return Refusal(manifest, "does not follow manifest " + std::to_string(size));
   }
   HW_TRY(CheckVersion(manifest, versions));
+  for (const proto::Evaluation& evaluation : manifest.evaluations()) {
+    if (evaluation.version() >= versions || !CheckFigures(evaluation).ok())
+      return Refusal(manifest, "has an impossible evaluation");
+  }
   for (const proto::Version& version : manifest.attested()) {
     if (version.number() < attested || version.number() >= versions) {
       return Refusal(manifest,

@@ -25,6 +25,10 @@ struct RegionStanding {
 
 using KeptVersions = std::map<std::uint64_t, proto::Kept>;
 
+// `keep_every_tokens` pins no version while so many that it has pinned still are.
+inline constexpr std::size_t kMaxMilestones = 100;
+std::size_t CountMilestones(const KeptVersions& kept);
+
 // All that decides what may come next in a ledger. It is cheap to copy, so a batch of manifests can
 // be checked before any of it is stored.
 struct LedgerTip {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "ledger/ledger_tip.h"
+
 namespace headwater {
 namespace {
 
@@ -56,6 +58,15 @@ void RunHealth::Take(const proto::Manifest& manifest) {
     TakeVersion(manifest);
   }
   for (const VersionNumber version : manifest.released()) watch_at_kept_.erase(version);
+  if (!manifest.evaluations().empty()) TakeEvaluations(manifest);
+}
+
+void RunHealth::TakeEvaluations(const proto::Manifest& manifest) {
+  const auto is_ancestor = std::bind_front(&RunHealth::IsAncestor, this);
+  for (const proto::Evaluation& each : manifest.evaluations()) evaluations_.Take(each, is_ancestor);
+  std::vector<std::uint64_t> kept;
+  for (const auto& [version, watch] : watch_at_kept_) kept.push_back(version);
+  evaluations_.Thin(kept, is_ancestor);
 }
 
 void RunHealth::TakeVersion(const proto::Manifest& manifest) {
@@ -191,13 +202,32 @@ proto::RunHealth RunHealth::Report(const std::map<std::uint64_t, proto::Kept>& k
     spike.set_usual_loss(static_cast<float>(watch_.usual()));
     spike.set_loss(static_cast<float>(watch_.loss()));
   }
-  if (!in_doubt && !report.has_leap()) return report;
-  for (const auto& [version, each] : kept) {
-    if (each.has_payload() && WasGood(version) && IsAncestor(version)) {
-      report.set_good_version(version);
-    }
-  }
+  AddVerdict(kept, in_doubt || report.has_leap(), report);
+  report.set_milestones_are_full(CountMilestones(kept) >= kMaxMilestones);
   return report;
+}
+
+void RunHealth::AddVerdict(const std::map<std::uint64_t, proto::Kept>& kept, bool sites_doubt,
+                           proto::RunHealth& report) const {
+  const auto is_ancestor = std::bind_front(&RunHealth::IsAncestor, this);
+  const auto by_sites = std::bind_front(&RunHealth::WasGood, this);
+  const Evaluations::Findings found = evaluations_.Judge(is_ancestor, by_sites);
+  evaluations_.Describe(is_ancestor, report);
+  for (const auto& [version, mark] : found.marks) {
+    proto::RunHealth::Figure& added = *report.add_losses();
+    added.set_version(version);
+    added.set_value(mark.loss);
+  }
+  if (found.worsening) *report.mutable_worsening() = *found.worsening;
+  if (!sites_doubt && !found.worsening) return;
+  std::vector<std::uint64_t> restorable;
+  for (const auto& [version, each] : kept) {
+    if (each.has_payload() && IsAncestor(version)) restorable.push_back(version);
+  }
+  const std::optional<std::uint64_t> good = found.LastGood(restorable, by_sites, sites_doubt);
+  if (!good) return;
+  report.set_good_version(*good);
+  if (found.marks.contains(*good)) report.set_good_loss(found.marks.at(*good).loss);
 }
 
 }  // namespace headwater

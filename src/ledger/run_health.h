@@ -1,4 +1,4 @@
-// The loss that sites report, as the ledger tells it, and which versions that speaks for. Every hub
+// The losses that sites and evaluators report, and which versions those speak for. Every hub
 // reads the same from the same ledger, also after a restart. It decides only that a good version
 // stays kept.
 #pragma once
@@ -12,6 +12,7 @@
 #include "base/fields.h"
 #include "base/ids.h"
 #include "headwater/types.h"
+#include "ledger/evaluations.h"
 #include "ledger/loss_watch.h"
 #include "proto/manifest.pb.h"
 #include "proto/status.pb.h"
@@ -27,6 +28,7 @@ class RunHealth {
   [[nodiscard]] proto::RunHealth Report(const std::map<std::uint64_t, proto::Kept>& kept) const;
   // What the median site of each other region last claimed.
   [[nodiscard]] std::vector<Throughput> ClaimsBeside(RegionId region) const;
+  [[nodiscard]] const Evaluations& evaluations() const { return evaluations_; }
 
  private:
   struct Region {
@@ -59,6 +61,10 @@ class RunHealth {
   };
 
   void TakeVersion(const proto::Manifest& manifest);
+  void TakeEvaluations(const proto::Manifest& manifest);
+  // Adds what evaluators say, and the good version if they or the sites doubt the newest.
+  void AddVerdict(const std::map<std::uint64_t, proto::Kept>& kept, bool sites_doubt,
+                  proto::RunHealth& report) const;
   // The version's losses were measured on weights no older than version `base`.
   void Judge(double steps, VersionNumber version, VersionNumber base);
   void Doubt(VersionNumber version);
@@ -74,8 +80,9 @@ class RunHealth {
   VersionNumber leap_ = 0;  // The last version whose updates were far larger than those before.
   std::vector<Restore> restores_;
   std::vector<Stretch> good_{1};  // The last may still grow.
+  Evaluations evaluations_;
 
-  friend HW_FIELDS(RunHealth, a, b, c, d, e, f, g, h);
+  friend HW_FIELDS(RunHealth, a, b, c, d, e, f, g, h, i);
 };
 
 }  // namespace headwater

@@ -271,6 +271,7 @@ Diagnosis Diagnose(const Picture& picture) {
   if (!health.recent().empty()) found.newest = *health.recent().rbegin();
   if (health.has_spike()) found.spike = health.spike();
   if (health.has_good_version()) found.good_version = health.good_version();
+  found.figures.assign(health.figures().begin(), health.figures().end());
   found.notes = HealthNotes(picture);
   if (const std::string doubt = DoubtOf(picture); !doubt.empty()) {
     found.in_doubt = true;

@@ -36,6 +36,7 @@ struct Diagnosis {
   std::optional<proto::RunHealth::Spike> spike;
   bool in_doubt = false;  // The newest versions are. The first note then says why.
   std::optional<std::uint64_t> good_version;
+  std::vector<proto::RunHealth::Figure> figures;  // The newest that evaluators have reported.
 
   std::vector<Note> notes;  // What needs an operator's eye, sites apart.
 };

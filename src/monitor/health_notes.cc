@@ -16,6 +16,15 @@ constexpr std::size_t kMostNamed = 6;
 std::vector<std::string> Doubts(const proto::Picture& picture) {
   const proto::RunHealth& health = picture.health();
   std::vector<std::string> doubts;
+  if (health.has_worsening()) {
+    const proto::RunHealth::Worsening& found = health.worsening();
+    doubts.push_back(fmt::format("version {} has an evaluated loss of {:.4g}",
+                                 found.newest().version(), found.newest().value()));
+    if (found.has_lowest()) {
+      doubts.back() += fmt::format(", where version {} had {:.4g}", found.lowest().version(),
+                                   found.lowest().value());
+    }
+  }
   if (health.has_spike()) {
     doubts.push_back(fmt::format("the loss has spiked since version {}, from {:.4g} to {:.4g}",
                                  health.spike().since(), health.spike().usual_loss(),
@@ -31,6 +40,15 @@ std::vector<std::string> Doubts(const proto::Picture& picture) {
                                  health.leap()));
   }
   return doubts;
+}
+
+std::string WayBack(const proto::RunHealth& health) {
+  if (!health.has_good_version()) return "No kept version is known to be good";
+  return fmt::format(
+      "The last good kept version is {0}, {1}: mend the cause, then `headwater restore DIR {0}`",
+      health.good_version(),
+      health.has_good_loss() ? fmt::format("with an evaluated loss of {:.4g}", health.good_loss())
+                             : "by the losses that sites reported from it");
 }
 
 std::string Describe(const proto::Outlier& site, const proto::RunHealth::Region& region) {
@@ -70,14 +88,11 @@ std::map<std::size_t, std::vector<std::string>> GroupByBatches(const proto::Pict
 std::string DoubtOf(const proto::Picture& picture) {
   const std::vector<std::string> doubts = Doubts(picture);
   if (doubts.empty()) return "";
-  return fmt::format(
-      "{}. The newest versions may be far worse than the sites' loss shows. {}",
-      fmt::join(doubts, "; "),
-      picture.health().has_good_version()
-          ? fmt::format("The last good kept version is {0}, by the losses that sites reported from "
-                        "it: mend the cause, then `headwater restore DIR {0}`",
-                        picture.health().good_version())
-          : "No kept version is known to be good");
+  return fmt::format("{}. {}{}", fmt::join(doubts, "; "),
+                     picture.health().has_worsening()
+                         ? ""
+                         : "The newest versions may be far worse than the sites' loss shows. ",
+                     WayBack(picture.health()));
 }
 
 std::vector<Note> HealthNotes(const proto::Picture& picture) {
@@ -99,6 +114,11 @@ std::vector<Note> HealthNotes(const proto::Picture& picture) {
     for (const proto::Outlier& site : region.outliers()) {
       notes.push_back({NameOf(picture, region.id()), Describe(site, region)});
     }
+  }
+  if (health.milestones_are_full()) {
+    notes.push_back({"",
+                     "`keep_every_tokens` has pinned as many versions as it may, and pins no "
+                     "more. Export and unpin some of those that `headwater history` lists"});
   }
   return notes;
 }

@@ -62,6 +62,9 @@ Result<proto::LedgerFindings> Search(const Ledger& ledger, const proto::LedgerQu
                              query.version(), ledger.tip().versions)};
   }
   found.add_findings()->set_index(ledger.IndexOf(query.version()));
+  const Result<Progress> progress = ledger.ProgressAt(query.version());
+  if (!progress.ok()) return Error{ErrorCode::kUnavailable, progress.error().message};
+  *found.mutable_progress() = ToProto(*progress);
   return found;
 }
 

@@ -87,6 +87,19 @@ Families::Label SiteLabel(const std::string& site) {
   return {"site", Json::parse(OneLine(Json(site))).get<std::string>()};
 }
 
+void AddEvaluations(const proto::RunHealth& health, Families& out) {
+  out.Add("evaluated_loss_spike", "Whether an evaluator finds a loss far above its lowest, or NaN.",
+          health.has_worsening());
+  for (const proto::RunHealth::Figure& figure : health.figures()) {
+    out.Add("evaluated_figure", "The newest figure of this name that an evaluator has reported.",
+            figure.value(), Families::Label{"figure", figure.name()});
+  }
+  for (const proto::RunHealth::Figure& figure : health.figures()) {
+    out.Add("evaluated_version", "The version that the figure is of.", figure.version(),
+            Families::Label{"figure", figure.name()});
+  }
+}
+
 void AddHealth(const HubStatus& status, Families& out) {
   const proto::RunHealth& health = status.health;
   if (health.recent().empty()) return;
@@ -100,13 +113,13 @@ void AddHealth(const HubStatus& status, Families& out) {
   out.Add("loss_spike", "Whether the sites' loss is far above its recent past.",
           health.has_spike());
   const bool in_doubt =
-      health.has_spike() || health.has_leap() ||
+      health.has_spike() || health.has_worsening() || health.has_leap() ||
       std::ranges::any_of(health.regions(), &proto::RunHealth::Region::has_far_loss);
-  out.Add("versions_in_doubt", "Whether a spike, a far region or a far version suggests ruin.",
-          in_doubt);
-  if (health.has_spike()) {
+  out.Add("versions_in_doubt", "Whether a loss or the size of a version suggests ruin.", in_doubt);
+  AddEvaluations(health, out);
+  if (health.has_spike() || health.has_worsening()) {
     out.Add("last_good_kept_version",
-            "The newest kept version that the sites' losses speak for, or -1.",
+            "The newest kept version that the reported losses speak for, or -1.",
             health.has_good_version() ? static_cast<double>(health.good_version()) : -1);
   }
   const proto::RunHealth::Region* region = HealthOf(health, status.self);

@@ -44,6 +44,7 @@ std::string PageJson(const proto::Picture& picture) {
                   {"region", NameOf(picture, picture.self())},
                   {"cluster", ClusterJson(diagnosis)},
                   {"versions", VersionsJson(picture.health())},
+                  {"evaluated_losses", EvaluatedLossesJson(picture.health())},
                   {"hubs", std::move(hubs)}});
 }
 

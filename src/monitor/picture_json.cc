@@ -50,6 +50,18 @@ Json SpikeJson(const Diagnosis& diagnosis) {
           {"last_good_kept_version", OrNull(diagnosis.good_version)}};
 }
 
+// A value that isn't finite is printed as null.
+Json FigureJson(const proto::RunHealth::Figure& figure) {
+  return {{"version", figure.version()}, {"value", figure.value()}};
+}
+
+Json FiguresJson(const Diagnosis& diagnosis) {
+  Json figures = Json::object();
+  for (const proto::RunHealth::Figure& each : diagnosis.figures)
+    figures[each.name()] = FigureJson(each);
+  return figures;
+}
+
 void AddSites(const proto::HubSummary& hub, Json& json) {
   json["round"] = hub.round();
   for (std::size_t state = 0; state < kSiteStates.size(); ++state) {
@@ -152,10 +164,17 @@ Json ClusterJson(const Diagnosis& diagnosis) {
                      {"period_s", OrNull(diagnosis.period_s > 0, Short(diagnosis.period_s))},
                      {"goodput_tokens_s", Short(diagnosis.goodput_tokens_s)},
                      {"trained_tokens_s", Short(diagnosis.trained_tokens_s)},
+                     {"evaluated", FiguresJson(diagnosis)},
                      {"spike", SpikeJson(diagnosis)},
                      {"in_doubt", diagnosis.in_doubt},
                      {"last_good_kept_version", OrNull(diagnosis.good_version)},
                      {"notes", std::move(notes)}});
+}
+
+Json EvaluatedLossesJson(const proto::RunHealth& health) {
+  Json losses = Json::array();
+  for (const proto::RunHealth::Figure& loss : health.losses()) losses.push_back(FigureJson(loss));
+  return losses;
 }
 
 Json VersionsJson(const proto::RunHealth& health) {

@@ -22,5 +22,6 @@ Json HubJson(const proto::Picture& picture, std::uint32_t region, const Diagnosi
 Json ClusterJson(const Diagnosis& diagnosis);
 // The loss and size at each recent version, oldest first.
 Json VersionsJson(const proto::RunHealth& health);
+Json EvaluatedLossesJson(const proto::RunHealth& health);
 
 }  // namespace headwater

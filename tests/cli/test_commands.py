@@ -40,6 +40,7 @@ COMMANDS = [
     "up",
     "status",
     "ledger",
+    "tensorboard",
     "members",
     "data",
     "export",

@@ -52,6 +52,7 @@ def test_every_example_works(start, tmp_path, monkeypatch):
         "revoke",
         "drain",
         "resume",
+        "tensorboard",
         "export",
     ):
         output(*example(command))

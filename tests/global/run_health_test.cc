@@ -6,6 +6,8 @@
 #include <random>
 #include <utility>
 
+#include "base/pack.h"
+
 namespace headwater {
 namespace {
 
@@ -49,6 +51,26 @@ class RunHealthTest : public testing::Test {
     health_.Take(manifest);
   }
 
+  void Evaluate(std::uint64_t version, double value, const std::string& name = "loss",
+                const std::string& reporter = "judge") {
+    proto::Manifest manifest;
+    proto::Evaluation& evaluation = *manifest.add_evaluations();
+    evaluation.set_version(version);
+    evaluation.set_reporter(reporter);
+    evaluation.add_figures()->set_name(name);
+    evaluation.mutable_figures(0)->set_value(value);
+    health_.Take(manifest);
+  }
+
+  // Every tenth version gets the next of these losses, while the sites' own stay the same.
+  void TrainEvaluated(const std::vector<double>& losses, double of_sites = 2) {
+    for (const double loss : losses) {
+      Train(10, {of_sites, of_sites, of_sites});
+      Evaluate(version_, loss);
+    }
+  }
+
+  [[nodiscard]] std::size_t snapshot_bytes() const { return Pack(health_.evaluations()).size(); }
   [[nodiscard]] proto::RunHealth report() const { return health_.Report(kept_); }
 
   std::uint64_t last_tokens = 1000;  // These three are of the last region.
@@ -234,6 +256,118 @@ TEST_F(RunHealthTest, ANoisyFallingLossIsNoSpikeButItsDoublingIs) {
   }
   Train(3, {4.2});
   EXPECT_TRUE(report().has_spike());
+}
+
+TEST_F(RunHealthTest, AnEvaluatorFindsARuinThatTheSitesLossHides) {
+  TrainEvaluated({3, 2.5, 2.2, 2.21, 2.4});
+  EXPECT_FALSE(report().has_worsening() || report().has_good_version());
+  TrainEvaluated({37, 80});
+  Train(35, {2, 2, 2});
+  EXPECT_FALSE(report().has_spike());
+  EXPECT_EQ(report().worsening().newest().value(), 80);
+  EXPECT_EQ(report().worsening().lowest().version(), 30);
+  EXPECT_EQ(report().good_version(), 40);
+  EXPECT_EQ(report().good_loss(), 2.21);
+}
+
+TEST_F(RunHealthTest, AVersionBetweenAGoodEvaluationAndABadOneIsGoodOnlyOnceItIsEvaluated) {
+  TrainEvaluated({3, 2.5});
+  Train(20, {2, 2, 2});
+  TrainEvaluated({9});
+  EXPECT_EQ(report().good_version(), 20);
+  Evaluate(40, 2.4);
+  EXPECT_EQ(report().good_version(), 40);
+  EXPECT_EQ(report().figures(0).version(), 50);
+}
+
+TEST_F(RunHealthTest, ALossThatIsNotFiniteIsARuinAndNoMeasureOfLaterOnes) {
+  for (const double bad : {std::nan(""), HUGE_VAL, -HUGE_VAL}) {
+    TrainEvaluated({bad});
+    EXPECT_TRUE(report().has_worsening());
+    TrainEvaluated({2, 2});
+    EXPECT_FALSE(report().has_worsening());
+  }
+  Evaluate(90, std::nan(""), "accuracy");
+  EXPECT_FALSE(report().has_worsening());
+}
+
+TEST_F(RunHealthTest, FiguresOfUndoneVersionsCountAgainOnlyIfTheRestoreIsUndone) {
+  TrainEvaluated({3, 2.5, 2.2, 50});
+  Restore(30);
+  Evaluate(39, 60);
+  Evaluate(38, 0.1);
+  EXPECT_FALSE(report().has_worsening());
+  EXPECT_TRUE(report().figures().empty());
+  Evaluate(41, 2.2);
+  EXPECT_FALSE(report().has_worsening());
+  EXPECT_EQ(report().figures(0).version(), 41);
+  EXPECT_EQ(report().losses_size(), 4);
+  Restore(40);
+  EXPECT_EQ(report().worsening().newest().value(), 50);
+}
+
+TEST_F(RunHealthTest, WhereNoSiteReportsALossEvaluationsAloneNameAVersion) {
+  TrainEvaluated({3, 2.5, 2.2, 50}, std::nan(""));
+  EXPECT_EQ(report().good_version(), 30);
+}
+
+TEST_F(RunHealthTest, AnEvaluatorClearsVersionsThatOnlyTheSitesLossesDoubt) {
+  TrainEvaluated({3, 2.5, 2.2, 2.1});
+  Train(30, {2, 3, 2});
+  EXPECT_EQ(report().good_version(), 40);
+  Evaluate(70, 2);
+  EXPECT_EQ(report().good_version(), 70);
+}
+
+TEST_F(RunHealthTest, ButNotIfItHasSeenOnlyRuinedOnes) {
+  Train(50, {2, 2, 2});
+  TrainEvaluated({40, 38, 37}, 9);
+  EXPECT_EQ(report().good_version(), 40);
+  EXPECT_FALSE(report().has_good_loss());
+}
+
+TEST_F(RunHealthTest, NorIfARuinedOneOnlyBeatsTheYoungRunThatItSawBefore) {
+  TrainEvaluated({11});
+  Train(40, {2, 2, 2});
+  TrainEvaluated({7}, 9);
+  EXPECT_EQ(report().good_version(), 40);
+}
+
+TEST_F(RunHealthTest, EachReportersLossIsComparedWithItsOwn) {
+  for (std::uint64_t version = 10; version <= 50; version += 10) {
+    TrainEvaluated({2});
+    Evaluate(version, 5, "loss", "harder data");
+  }
+  EXPECT_FALSE(report().has_worsening());
+  Evaluate(50, 7, "loss", "harder data");
+  TrainEvaluated({2});
+  EXPECT_TRUE(report().has_worsening());
+  TrainEvaluated(std::vector<double>(16, 2));
+  EXPECT_FALSE(report().has_worsening());
+}
+
+TEST_F(RunHealthTest, NoisyEvaluationsRaiseNoAlarm) {
+  std::mt19937_64 random(1);
+  std::normal_distribution<double> noise(1, 0.02);
+  for (std::uint64_t version = 1; version <= 2000; ++version) {
+    Evaluate(version, (2 + 8 / std::sqrt(version)) * noise(random));
+    ASSERT_FALSE(report().has_worsening()) << version;
+  }
+  Evaluate(2001, 4);
+  EXPECT_TRUE(report().has_worsening());
+}
+
+TEST_F(RunHealthTest, ALongSlowRuinIsFoundAndKeepsItsEvidenceInBoundedMemory) {
+  TrainEvaluated({3, 2.5, 2.2});
+  for (int more = 1; more <= 5000; ++more) {
+    Evaluate(30 + more, 2.2 + 0.0002 * more);
+    Evaluate(30 + more, 1, "name " + std::to_string(more));
+  }
+  EXPECT_EQ(report().worsening().lowest().version(), 30);
+  EXPECT_EQ(report().good_version(), 30);
+  EXPECT_EQ(report().figures_size(), kShownFigures);
+  EXPECT_EQ(report().figures(0).name(), "loss");
+  EXPECT_LT(snapshot_bytes(), 10'000);
 }
 
 }  // namespace

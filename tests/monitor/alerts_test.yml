@@ -149,9 +149,9 @@ tests:
         exp_alerts:
           - exp_labels: {run: r, severity: page}
             exp_annotations:
-              summary: The training loss of r has spiked
+              summary: The loss of r has spiked
               action: >-
-                The last good kept version is 1234567, by the losses that sites reported from it. Mend the cause, then
+                The last good kept version is 1234567. `headwater status` gives the evidence. Mend the cause, then
                 `headwater restore DIR 1234567`.
 
   - name: versions in doubt warn, unless a spike already pages
@@ -161,6 +161,8 @@ tests:
       - {series: 'headwater_loss_spike{run="far",region="a"}', values: 0x5}
       - {series: 'headwater_versions_in_doubt{run="spike",region="a"}', values: 1x5}
       - {series: 'headwater_loss_spike{run="spike",region="a"}', values: 1x5}
+      - {series: 'headwater_versions_in_doubt{run="evaluated",region="a"}', values: 1x5}
+      - {series: 'headwater_evaluated_loss_spike{run="evaluated",region="a"}', values: 1x5}
       - {series: 'headwater_versions_in_doubt{run="good",region="a"}', values: 0x5}
     promql_expr_test:
       - expr: count by (alertname, run) (ALERTS{alertstate="firing"})

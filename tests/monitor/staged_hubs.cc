@@ -25,6 +25,17 @@ HubStatus StatusOf(RegionId self, std::uint64_t version, const std::string& text
     point.set_loss(loss);
     point.set_size(loss / 1000);
   }
+  for (const double loss : {2.125, 37.5}) {
+    proto::RunHealth::Figure& point = *status.health.add_losses();
+    point.set_version(28 + 4 * status.health.losses_size());
+    point.set_value(loss);
+  }
+  *status.health.mutable_worsening()->mutable_lowest() = status.health.losses(0);
+  *status.health.mutable_worsening()->mutable_newest() = status.health.losses(1);
+  status.health.set_good_loss(2.125);
+  for (const std::string& name : {"figure" + text, std::string("loss")})
+    (*status.health.add_figures() = status.health.losses(1)).set_name(name);
+  status.health.mutable_figures(0)->set_value(NAN);
   status.health.mutable_spike();
   status.health.set_good_version(32);
   proto::RunHealth::Region& region = *status.health.add_regions();

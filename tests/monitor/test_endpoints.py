@@ -1,6 +1,7 @@
 """A hub's HTTP port: the page in a real browser, the metrics by promtool, and the limits."""
 
 import http.client
+import json
 import re
 import select
 import socket
@@ -49,11 +50,14 @@ def test_the_page_is_live_keeps_names_as_text_and_says_when_its_hub_is_gone(hub,
         assert "unreachable" in shown
         assert "7.25" in shown
         assert "The last good kept version is 32" in shown
+        assert "ersion 36 has an evaluated loss of 37.5, where version 32 had 2.125" in shown
+        assert f"Evaluated figure{MARKUP}\nnot finite at version 36" in shown
+        assert "Evaluated loss\n37.50 at version 36" in shown
         assert browser.value("document.querySelectorAll('img, body script').length") == 0
 
         hub.stdin.write(b"\n" * 1000)
         browser.wait_for("1,040")
-        assert browser.value("document.querySelectorAll('svg path[d^=M]').length") == 8
+        assert browser.value("document.querySelectorAll('svg path[d^=M]').length") == 9
         browser.call(
             "Emulation.setDeviceMetricsOverride",
             width=360,
@@ -82,6 +86,25 @@ def test_metrics_pass_promtool_and_hold_all_that_the_alerts_and_docs_name(hub):
         for file in ("packaging/alerts.yml", "docs/reference.md")
     )
     assert alerts <= served == docs
+
+
+def test_each_query_of_the_dashboard_finds_something_in_what_a_hub_serves(hub, tmp_path):
+    text = ask(hub, "/metrics")[1].replace("\ufffd", "")  # A scrape takes it, and a query doesn't.
+    served = re.findall(r"(?m)^(headwater_.+) \S+$", text)
+    series = [re.sub(r'run=".+?",region', 'run="r",region', each) for each in served]
+    dashboard = (ROOT / "packaging/grafana.json").read_text()
+    assert set(re.findall(r"headwater_\w+", dashboard)) <= {each.split("{")[0] for each in series}
+    panels = json.loads(dashboard.replace("$run", "r").replace("$__rate_interval", "5m"))["panels"]
+    queries = [
+        {"expr": f"group({x['expr']})", "eval_time": "5m", "exp_samples": [{"value": 1}]}
+        for panel in panels
+        for x in panel["targets"]
+    ]
+    assert len(queries) >= len(panels) > 10
+    inputs = [{"series": each, "values": "1+1x5"} for each in series]
+    tests = [{"interval": "1m", "input_series": inputs, "promql_expr_test": queries}]
+    (tmp_path / "test.yml").write_text(json.dumps({"tests": tests}))
+    promtool("test", "rules", tmp_path / "test.yml")
 
 
 def test_alerts_fire_on_faults_and_only_then():

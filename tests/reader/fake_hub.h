@@ -32,6 +32,10 @@ class FakeHub final : public HubView {
         : hub(hub), own(stripe), service(stripe == 0 ? &hub : nullptr, *this, config) {}
 
     [[nodiscard]] StripeId stripe() const override { return own; }
+    Result<Held> Hold(std::uint64_t version) override {
+      if (version < oldest) return Error{ErrorCode::kNotFound, "it is gone"};
+      return held;
+    }
     [[nodiscard]] std::vector<std::string> addresses() const override {
       std::vector<std::string> all;
       for (const Process& process : hub.processes) all.push_back(process.address());
@@ -59,6 +63,7 @@ class FakeHub final : public HubView {
 
     FakeHub& hub;
     StripeId own;
+    const Held held = std::make_shared<int>();
     std::atomic<std::uint64_t> oldest = 0;
     std::atomic<bool> wrong = false;
     std::function<void(std::uint64_t skip)> on_pull;
@@ -121,6 +126,7 @@ class FakeHub final : public HubView {
   }
   Result<Rest> Drain(bool /*drained*/) override { return Rest{}; }
   Status Vouch() override { return {}; }
+  Result<bool> Record(const proto::Evaluation& /*evaluation*/) override { return true; }
   Result<std::vector<TensorSpec>> Tensors() override { return layout->tensors(); }
   Result<Version> VersionAt(std::uint64_t /*number*/) override { return Newest(); }
   Result<proto::DataAnswer> Data(const proto::DataQuery& /*query*/) override {

@@ -170,6 +170,24 @@ TEST_F(PastVersions, AnOpenVersionStaysReadableHoweverFarTheModelMoves) {
   EXPECT_FALSE(applier_.versions().Open(5 * kEvery + 1).ok());
 }
 
+TEST_F(PastVersions, AFewVersionsAreHeldForLaterReads) {
+  VersionSource& source = applier_.versions();
+  std::vector<std::shared_ptr<const VersionSource::Recipe>> held;
+  std::uint64_t version = 1;
+  for (std::size_t round = 0; round < 2 * VersionSource::kMaxHeld; ++round) {
+    ChooseSteps(version += kEvery);
+    MoveTo(version);
+    if (round < VersionSource::kMaxHeld) held.push_back(*source.Hold(version));
+  }
+  EXPECT_TRUE(IsVersion(kEvery + 1, ReadAll(*source.Open(kEvery + 1))));
+  EXPECT_TRUE(source.Hold(kEvery + 1).ok());
+  EXPECT_EQ(source.Hold(version).error().code, ErrorCode::kUnavailable);
+  held.front().reset();
+  MoveTo(version);
+  EXPECT_EQ(source.Hold(kEvery + 1).error().code, ErrorCode::kNotFound);
+  EXPECT_TRUE(source.Hold(version).ok());
+}
+
 TEST_F(PastVersions, TheModelWaitsForACheckpointThatTheDiskCannotRebuild) {
   ChooseSteps(3);
   MoveTo(2);

@@ -95,6 +95,10 @@ def _agree(ours: Fingerprint, theirs: Fingerprint) -> bool:
     return all(abs(left - right) <= limit for left, right in pairs)
 
 
+def has_fingerprint(whole: torch.Tensor, part: Part, runs: Fingerprint) -> bool:
+    return _agree(fingerprint(_values_of(part, whole)), runs)
+
+
 class Constants:
     """Frozen weights must be the run's, from the first step on: a framework may load them late.
 

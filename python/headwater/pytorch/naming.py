@@ -51,6 +51,17 @@ def join_as_saved(inventory: Inventory, ranks: Ranks, join: Callable[[], Joined]
     raise RefusedError("\n".join([first, *notes]))
 
 
+def possible_namings(inventory: Inventory) -> Iterator[Naming]:
+    """All that a run of this model may have, for one that reads the run's names."""
+    standing = _stand_ins(inventory)
+    shapes = {name: tuple(each.shape) for name, each in standing.items()}
+    saved = _trace(inventory, standing)
+    yield _naming_of(inventory, parts_in(saved, shapes), must_follow=False)
+    published = parts_in(_publish(inventory.model, saved), shapes)
+    yield _naming_of(inventory, published, must_follow=False)
+    yield {}
+
+
 def _warn_of_extra_state(inventory: Inventory, saved: Saved) -> None:
     """It comes from `get_extra_state`, or from a hook that adds a key."""
     keys = [

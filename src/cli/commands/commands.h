@@ -23,6 +23,7 @@ void AddVouch(CommandLine& line);
 void AddUp(CommandLine& line);
 void AddStatus(CommandLine& line);
 void AddLedger(CommandLine& line);
+void AddTensorBoard(CommandLine& line);
 void AddMembers(CommandLine& line);
 void AddData(CommandLine& line);
 void AddExport(CommandLine& line);

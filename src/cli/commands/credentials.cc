@@ -450,7 +450,8 @@ void AddHolderOptions(const Command& command, Arguments& arguments) {
   command.Add("--site", &arguments.site, "The site of this name");
   command.Add("--hub", &arguments.hub, "The region's hub");
   command.Add("--shared", &arguments.shared, "The one that any site of the region may use");
-  command.Add("--reader", &arguments.reader, "The evaluator of this name, who may only read");
+  command.Add("--reader", &arguments.reader,
+              "The evaluator of this name, who may read and report figures");
   command.Add("--operator", &arguments.for_operator, "The operator's");
 }
 

@@ -32,6 +32,7 @@ run = {run:?}
 # round_steps = {round_steps}  # Steps in a regional round. Without it, 2, or 1 if there is time.
 # checkpoint_every = {checkpoint_every}  # In versions.
 # history = {history}  # Older versions to keep for `headwater restore`. Each takes 8 bytes a value.
+# keep_every_tokens = 50e9  # Also pin a version each time the run has trained so many more.
 stripes = {stripes}  # K: machines that share a hub's work. See `headwater restripe`.
 # takeover_s = {takeover}  # A spare takes a stripe whose machine is silent for this long.
 

@@ -3,13 +3,12 @@
 
 #include <future>
 #include <regex>
-#include <thread>
 
 #include "base/convert.h"
 #include "base/parallel.h"
 #include "base/try.h"
 #include "cli/commands/commands.h"
-#include "cli/hub_finder.h"
+#include "cli/ledger_walk.h"
 #include "cli/output.h"
 #include "client/reader/entry_json.h"
 #include "client/reader/hub_channel.h"
@@ -31,13 +30,8 @@ struct Arguments : ReaderArguments {
 
 using Finding = proto::LedgerFindings::Finding;
 
-constexpr std::uint64_t kEntriesAtOnce = 1024;
 constexpr std::uint64_t kDefaultLast = 20;
 constexpr std::size_t kFormattingThreads = 8;
-constexpr const char* kMalformed = "a malformed manifest";
-constexpr auto kPollPeriod = std::chrono::milliseconds(250);
-// After this, a hub must show that the run is quiet, and not that it is cut off.
-constexpr auto kLongestQuiet = std::chrono::seconds(3);
 
 std::string HealthText(std::optional<double> loss, double size) {
   return (loss ? fmt::format(", loss {:.4g}", *loss) : "") +
@@ -63,12 +57,18 @@ std::string AsText(const LedgerEntry& entry) {
   for (const IncarnationGrant& grant : entry.grants) {
     fmt::format_to(out, "\n  region {} begins incarnation {}", grant.region, grant.incarnation);
   }
+  for (const Evaluation& each : entry.evaluations) {
+    fmt::format_to(out, "\n  version {} was evaluated by {}", each.version,
+                   Printable(each.reporter));
+    for (const auto& [name, value] : each.figures)
+      fmt::format_to(out, "\n    {}: {:.6g}", Printable(name), value);
+  }
   return text;
 }
 
 // Prints nothing, and returns false, if a manifest is malformed.
-bool PrintBatch(const proto::Answer& answer, bool json) {
-  const auto& manifests = answer.entries().manifests();
+bool PrintBatch(const proto::Answer::Entries& entries, bool json) {
+  const auto& manifests = entries.manifests();
   std::vector<std::string> texts(manifests.size());
   ParallelFor(kFormattingThreads, texts.size(), [&](std::size_t at) {
     const auto entry = EntryOf(manifests[static_cast<int>(at)]);
@@ -193,23 +193,15 @@ class Printer {
     // One batch is printed while the next is fetched.
     std::future<bool> printing;
     const auto printed = [&printing] { return !printing.valid() || printing.get(); };
-    for (Instant heard_at = Clock::now(); next_ <= last_index;) {
-      proto::Question question;
-      question.mutable_entries()->set_first_index(next_);
-      question.mutable_entries()->set_most(std::min(last_index - next_ + 1, kEntriesAtOnce));
-      auto answer = hub.Ask(question, proto::Answer::kEntries);
-      if (!printed()) return hub.Broken(kMalformed);
-      HW_TRY(answer);
-      const int count = answer->entries().manifests_size();
-      next_ += count;
-      printing = std::async(std::launch::async, PrintBatch, *std::move(answer), arguments_.json);
-      if (count == 0) std::this_thread::sleep_for(kPollPeriod);
-      if (count == 0 && Clock::now() < heard_at + kLongestQuiet) continue;
-      if (count == 0) HW_TRY(confirm_());
-      heard_at = Clock::now();
-    }
-    if (!printed()) return hub.Broken(kMalformed);
-    return {};
+    Status walked =
+        WalkLedger(hub, next_, last_index, confirm_, [&](proto::Answer::Entries entries) -> Status {
+          if (!printed()) return hub.Broken(kMalformedManifest);
+          printing =
+              std::async(std::launch::async, PrintBatch, std::move(entries), arguments_.json);
+          return {};
+        });
+    if (!printed()) return hub.Broken(kMalformedManifest);
+    return walked;
   }
 
   const Arguments& arguments_;
@@ -218,30 +210,14 @@ class Printer {
   std::uint64_t next_;               // Zero until it is known.
 };
 
-Status PrintFromAny(const ClusterFolder& cluster, const Arguments& arguments, Printer& printer) {
-  const auto found = FindServingHub(cluster, arguments.region, FromSeconds(arguments.timeout_s));
-  HW_TRY(found);
-  const auto address = AddressBook::Parse(found->address);
-  HW_TRY(address);
-  HubChannel hub(found->tls, *address, FromSeconds(arguments.timeout_s));
-  return printer.PrintFrom(*found, hub);
-}
-
 Status RunLedger(const Arguments& arguments) {
   const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
   HW_TRY(cluster);
   const auto query = QueryOf(arguments);
   HW_TRY(query);
   Printer printer(arguments, *query);
-  for (std::string said;; std::this_thread::sleep_for(4 * kPollPeriod)) {
-    Status status = PrintFromAny(*cluster, arguments, printer);
-    if (status.ok() || !arguments.follow || status.error().code != ErrorCode::kUnavailable) {
-      return status;
-    }
-    if (std::exchange(said, status.error().message) != status.error().message) {
-      fmt::print(stderr, "trying again: {}\n", said);
-    }
-  }
+  return ReadAtAnyHub(*cluster, arguments, arguments.follow,
+                      std::bind_front(&Printer::PrintFrom, &printer));
 }
 
 }  // namespace

@@ -19,6 +19,10 @@ inline std::string JsonFloat(double value) {
   return text.find_first_of(".e") == std::string::npos ? text + ".0" : text;
 }
 
+inline std::string JsonText(const std::string& text) {
+  return nlohmann::json(text).dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
+}
+
 inline std::string HealthJson(std::optional<double> loss, double size) {
   return fmt::format(FMT_COMPILE(R"("loss":{},"size":{})"), JsonFloat(loss.value_or(NAN)),
                      JsonFloat(size));
@@ -27,10 +31,21 @@ inline std::string HealthJson(std::optional<double> loss, double size) {
 inline std::string OutliersJson(const std::vector<Outlier>& outliers) {
   std::string json;
   for (const Outlier& one : outliers) {
-    const std::string name =
-        nlohmann::json(one.site).dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
-    json += fmt::format(R"({}{{"site":{},{}}})", json.empty() ? "" : ",", name,
+    json += fmt::format(R"({}{{"site":{},{}}})", json.empty() ? "" : ",", JsonText(one.site),
                         HealthJson(one.loss, one.size));
+  }
+  return json;
+}
+
+inline std::string EvaluationsJson(const std::vector<Evaluation>& evaluations) {
+  std::string json;
+  for (const Evaluation& one : evaluations) {
+    std::vector<std::string> figures;
+    for (const auto& [name, value] : one.figures)
+      figures.push_back(JsonText(name) + ":" + JsonFloat(value));
+    json +=
+        fmt::format(R"({}{{"version":{},"reporter":{},"figures":{{{}}}}})", json.empty() ? "" : ",",
+                    one.version, JsonText(one.reporter), fmt::join(figures, ","));
   }
   return json;
 }
@@ -64,7 +79,7 @@ inline std::string EntryJson(const LedgerEntry& entry) {
     fmt::format_to(out, R"({}{{"region":{},"incarnation":{}}})",
                    &one == entry.grants.data() ? "" : ",", one.region, one.incarnation);
   }
-  fmt::format_to(out, R"(],"restores":{}}})",
+  fmt::format_to(out, R"(],"evaluations":[{}],"restores":{}}})", EvaluationsJson(entry.evaluations),
                  entry.restores ? fmt::to_string(*entry.restores) : "null");
   return fmt::to_string(json);
 }

@@ -13,9 +13,7 @@ inline bool IsStreamed(const TensorSpec& tensor) {
   return !tensor.buffer && tensor.dtype <= DType::kFloat16;
 }
 
-// Takes a tensor's values from `first` on. Each stripe calls it from a thread of its own.
-using ValueSink =
-    std::function<Status(std::size_t tensor, std::uint64_t first, std::span<const float> values)>;
+using ValueSink = HeldVersion::Sink;
 // Fetches all of the version. What the sink got is right only if this succeeds, and only then does
 // the Model have its other values and, for certain, its digest.
 using ModelStream = std::function<Status(const ValueSink& sink)>;

@@ -52,6 +52,11 @@ Result<LedgerEntry> EntryOf(const std::string& manifest) {
   for (const proto::Grant& grant : parsed.grants()) {
     entry.grants.push_back({grant.region(), grant.incarnation()});
   }
+  for (const proto::Evaluation& each : parsed.evaluations()) {
+    entry.evaluations.push_back({each.version(), each.reporter()});
+    for (const proto::Evaluation::Figure& figure : each.figures())
+      entry.evaluations.back().figures[figure.name()] = figure.value();
+  }
   return entry;
 }
 

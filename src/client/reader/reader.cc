@@ -2,10 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <random>
+#include <thread>
+
 #include "base/convert.h"
 #include "base/try.h"
 #include "client/reader/public_forms.h"
 #include "client/reader/striped_read.h"
+#include "client/reader/version_hold.h"
+#include "work/figures.h"
 
 namespace headwater {
 namespace {
@@ -18,11 +23,70 @@ using Use = std::function<Status(const Model&, const ModelStream&)>;
 constexpr std::uint64_t kReplayedEachSecond = 2'000'000;
 // A hub that keeps few versions may let go of the newest before the reader has connected.
 constexpr int kMostVersionsTried = 8;
+constexpr Duration kAskAgain = std::chrono::milliseconds(20);
 
 std::vector<bool> All(const std::vector<TensorSpec>& tensors) {
   std::vector<bool> all(tensors.size(), true);
   return all;
 }
+
+Duration ReplayTime(const Layout& layout) {
+  return std::chrono::seconds(layout.shard(0).count / kReplayedEachSecond);
+}
+
+// Only kept versions can be restored, so those need figures most.
+std::uint64_t NextAfter(std::uint64_t last, const proto::History& history) {
+  std::uint64_t next = history.applied();
+  for (const proto::History::Entry& kept : history.entries()) {
+    const std::uint64_t number = kept.version().number();
+    if (number <= last || number > history.applied()) continue;
+    if (!kept.here() && number < history.first_recent()) continue;
+    next = number;
+    if (kept.pinned()) break;
+  }
+  return next;
+}
+
+class HubVersion final : public HeldVersion {
+ public:
+  struct Source {
+    TlsContext tls;
+    std::vector<AddressBook> stripes;
+    Duration timeout;
+    std::unique_ptr<VersionHold> hold;
+  };
+
+  HubVersion(const Version& version, const Progress& progress, Layout layout, Source source)
+      : version_(version),
+        progress_(progress),
+        layout_(std::move(layout)),
+        source_(std::move(source)) {}
+
+  [[nodiscard]] const Version& version() const override { return version_; }
+  [[nodiscard]] const Progress& progress() const override { return progress_; }
+  [[nodiscard]] const std::vector<TensorSpec>& tensors() const override {
+    return layout_.tensors();
+  }
+
+  [[nodiscard]] Result<Model> Read(const Sink& sink) const override {
+    StripedRead read(source_.tls, source_.stripes, source_.timeout + ReplayTime(layout_),
+                     source_.timeout);
+    ModelBuilder builder(layout_, All(tensors()), sink);
+    HW_TRY(read.Pull(version_.number, builder));
+    if (version_.digest != Digest() && builder.digest() != version_.digest) {
+      return Error{ErrorCode::kCorrupt,
+                   fmt::format("the hub sent version {} with the wrong digest", version_.number)};
+    }
+    const Version version{version_.number, builder.digest()};
+    return std::move(builder).Finish(version);
+  }
+
+ private:
+  Version version_;
+  Progress progress_;
+  Layout layout_;
+  Source source_;
+};
 
 class HubReader final : public Reader {
  public:
@@ -96,6 +160,48 @@ class HubReader final : public Reader {
     return answer->status_json();
   }
 
+  Result<std::unique_ptr<HeldVersion>> Hold(std::optional<std::uint64_t> number) override {
+    auto held = HoldOnce(number);
+    return number ? std::move(held) : UnlessGone(std::move(held));
+  }
+
+  Result<std::unique_ptr<HeldVersion>> HoldNext(std::uint64_t last) override {
+    const Result<Version> newest = Newest();
+    HW_TRY(newest);
+    if (newest->number <= last) return std::unique_ptr<HeldVersion>();
+    Question question;
+    question.mutable_history();
+    const auto answer = head_.Ask(question, Answer::kHistory);
+    HW_TRY(answer);
+    const std::uint64_t next = NextAfter(last, answer->history());
+    if (next <= last) return std::unique_ptr<HeldVersion>();
+    return UnlessGone(HoldOnce(next));
+  }
+
+  Status Report(std::uint64_t version, const Figures& figures,
+                const std::function<bool()>& give_up) override {
+    Question question;
+    proto::Evaluation& evaluation = *question.mutable_evaluation();
+    evaluation.set_version(version);
+    std::random_device entropy;
+    evaluation.set_id(std::uniform_int_distribution<std::uint64_t>()(entropy));
+    for (const auto& [name, value] : figures) {
+      proto::Evaluation::Figure& figure = *evaluation.add_figures();
+      figure.set_name(name);
+      figure.set_value(value);
+    }
+    HW_TRY(CheckFigures(evaluation));
+    for (;; std::this_thread::sleep_for(kAskAgain)) {
+      const auto answer = head_.Ask(question, Answer::kRecorded);
+      if (answer.ok() && answer->recorded()) return {};
+      if (!answer.ok() && answer.error().code != ErrorCode::kUnavailable) return answer.error();
+      if (!give_up()) continue;
+      return Error{ErrorCode::kUnavailable,
+                   fmt::format("the figures of version {} aren't in the ledger yet: {}", version,
+                               answer.ok() ? "see `headwater status`" : answer.error().message)};
+    }
+  }
+
  private:
   // A head that a spare has replaced answers until it learns of that, maybe at the same address.
   Status Admit(const Version& version) {
@@ -116,6 +222,42 @@ class HubReader final : public Reader {
     return FromProto(answer->version());
   }
 
+  // The caller named no version, so another will do.
+  static Result<std::unique_ptr<HeldVersion>> UnlessGone(
+      Result<std::unique_ptr<HeldVersion>> held) {
+    if (held.ok() || held.error().code != ErrorCode::kNotFound) return held;
+    return Error{ErrorCode::kUnavailable, held.error().message};
+  }
+
+  Result<std::unique_ptr<HeldVersion>> HoldOnce(std::optional<std::uint64_t> number) {
+    const auto model = AskModel(number);
+    HW_TRY(model);
+    const Version version = FromProto(model->version());
+    auto layout = Layout::Of(FromProto(model->spec()));
+    if (!layout.ok()) return Broken(layout.error().message);
+    auto stripes = StripesOf(*model, *layout);
+    HW_TRY(stripes);
+    auto hold = VersionHold::Take(tls_, *stripes, version.number, timeout_);
+    HW_TRY(hold);
+    Question question;
+    question.mutable_find()->set_version(version.number);
+    const auto found = head_.Ask(question, Answer::kFindings);
+    HW_TRY(found);
+    return std::unique_ptr<HeldVersion>(std::make_unique<HubVersion>(
+        version, FromProto(found->findings().progress()), *std::move(layout),
+        HubVersion::Source{tls_, *std::move(stripes), timeout_, *std::move(hold)}));
+  }
+
+  Result<Answer::Model> AskModel(std::optional<std::uint64_t> number) {
+    Question question;
+    question.mutable_model();
+    if (number) question.set_model_of(*number);
+    auto answer = head_.Ask(question, Answer::kModel);
+    HW_TRY(answer);
+    if (!number) HW_TRY(Admit(FromProto(answer->model().version())));
+    return std::move(*answer->mutable_model());
+  }
+
   static bool IsGone(const Result<Model>& model) {
     return !model.ok() && model.error().code == ErrorCode::kNotFound;
   }
@@ -123,20 +265,15 @@ class HubReader final : public Reader {
   // `read` keeps the connections to the stripes for another try.
   Result<Model> ReadOnce(std::optional<StripedRead>& read, std::optional<std::uint64_t> number,
                          const Choice& choose, const Use& use) try {
-    Question question;
-    question.mutable_model();
-    if (number) question.set_model_of(*number);
-    const auto answer = head_.Ask(question, Answer::kModel);
+    const auto answer = AskModel(number);
     HW_TRY(answer);
-    Version version = FromProto(answer->model().version());
-    if (!number) HW_TRY(Admit(version));
-    const auto layout = Layout::Of(FromProto(answer->model().spec()));
+    Version version = FromProto(answer->version());
+    const auto layout = Layout::Of(FromProto(answer->spec()));
     if (!layout.ok()) return Broken(layout.error().message);
     if (!read) {
-      const auto stripes = StripesOf(answer->model(), *layout);
+      const auto stripes = StripesOf(*answer, *layout);
       HW_TRY(stripes);
-      read.emplace(tls_, *stripes,
-                   timeout_ + std::chrono::seconds(layout->shard(0).count / kReplayedEachSecond));
+      read.emplace(tls_, *stripes, timeout_ + ReplayTime(*layout));
     }
     const std::vector<bool> wanted = choose(layout->tensors());
     if (wanted.size() != layout->tensors().size()) {

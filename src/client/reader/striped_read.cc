@@ -3,13 +3,20 @@
 #include <fmt/format.h>
 
 #include <future>
+#include <thread>
 
 #include "base/try.h"
 
 namespace headwater {
+namespace {
+
+constexpr Duration kAskAgain = std::chrono::milliseconds(100);
+
+}  // namespace
 
 StripedRead::StripedRead(const TlsContext& tls, const std::vector<AddressBook>& stripes,
-                         Duration timeout) {
+                         Duration timeout, Duration patience)
+    : patience_(patience) {
   for (const AddressBook& address : stripes) channels_.emplace_back(tls, address, timeout);
 }
 
@@ -32,17 +39,20 @@ Status StripedRead::Pull(std::uint64_t version, ModelBuilder& builder) {
 Status StripedRead::PullPart(StripeId stripe, std::uint64_t version, ModelBuilder& builder) {
   ModelBuilder::Part part(builder, stripe, static_cast<std::uint32_t>(channels_.size()));
   const std::uint64_t values = part.values_left();
-  for (;;) {
+  for (Instant moved_at = Clock::now();;) {
     const std::uint64_t left = part.values_left();
     proto::Question question;
     question.mutable_pull()->set_stripe(stripe);
     question.mutable_pull()->set_version(version);
     question.mutable_pull()->set_skip(values - left);
     Status status = channels_[stripe].Pull(question, part);
-    if (status.ok() || status.error().code != ErrorCode::kUnavailable ||
-        part.values_left() == left) {
-      return status;
+    if (status.ok() || status.error().code != ErrorCode::kUnavailable) return status;
+    if (part.values_left() < left) {
+      moved_at = Clock::now();
+      continue;
     }
+    if (Clock::now() - moved_at >= patience_) return status;
+    std::this_thread::sleep_for(kAskAgain);
   }
 }
 

@@ -10,7 +10,9 @@ namespace headwater {
 
 class StripedRead {
  public:
-  StripedRead(const TlsContext& tls, const std::vector<AddressBook>& stripes, Duration timeout);
+  // A stripe that is away or busy is asked again for `patience`.
+  StripedRead(const TlsContext& tls, const std::vector<AddressBook>& stripes, Duration timeout,
+              Duration patience = {});
 
   // Fails with kNotFound if a stripe no longer holds the version. It may then be called again.
   Status Pull(std::uint64_t version, ModelBuilder& builder);
@@ -19,6 +21,7 @@ class StripedRead {
   Status PullPart(StripeId stripe, std::uint64_t version, ModelBuilder& builder);
 
   std::deque<HubChannel> channels_;
+  Duration patience_;
 };
 
 }  // namespace headwater

@@ -35,6 +35,7 @@ Head::Head(const ClusterConfig& config, const HeadOptions& options, const HeadPo
       context_{config_, options.self, agreement_.ledger(), ports.log, ports.now},
       wan_(ports.wan),
       shift_lasts_(ports.shift_lasts),
+      used_mbit_s_(ports.used_mbit_s),
       region_(&ports.region),
       orders_(context_, ports.to_stripe),
       reports_(config.stripes),
@@ -365,6 +366,9 @@ proto::Report Head::MakeReport() {
   report.set_disk_failing(reports_.disk_failing());
   history_.Describe(report);
   data_.Describe(report);
+  evaluations_.Describe(report);
+  if (const double budget = config_.regions[self_].budget_mbit_s; budget > 0)
+    report.set_link_use(static_cast<std::uint32_t>(std::ceil(1000 * used_mbit_s_() / budget)));
   claims_->Describe(config_, report);
   if (has_spares_ && !MayAskForGrant()) report.clear_wants_incarnation();
   return report;

@@ -10,6 +10,7 @@
 #include "global/head/attendance.h"
 #include "global/head/contributor.h"
 #include "global/head/departure.h"
+#include "global/head/evaluation_desk.h"
 #include "global/head/history_desk.h"
 #include "global/head/leading.h"
 #include "global/head/lockstep.h"
@@ -36,6 +37,8 @@ struct HeadPorts {
   std::function<std::uint64_t()> unix_time_s = [] { return 0; };
   // False once the shift has lost a worker, which may happen while a write to the journal waits.
   std::function<bool()> shift_lasts = [] { return true; };
+  // What the hub has lately put on its link, in the busier direction. Also only for the ledger.
+  std::function<double()> used_mbit_s = [] { return 0; };
 };
 
 struct HeadOptions {
@@ -87,6 +90,7 @@ class Head : private AgreementHost {
 
   [[nodiscard]] HistoryDesk& history() { return history_; }
   [[nodiscard]] DataDesk& data() { return data_; }
+  [[nodiscard]] EvaluationDesk& evaluations() { return evaluations_; }
   // Requires serving(). Leaves the digest zero if it is no longer known.
   [[nodiscard]] Result<Version> VersionAt(std::uint64_t number) const;
 
@@ -160,6 +164,7 @@ class Head : private AgreementHost {
   HeadContext context_;
   Wan& wan_;
   std::function<bool()> shift_lasts_;
+  std::function<double()> used_mbit_s_;
   RegionalTier* region_;
   StripeOrders orders_;
   StripeReports reports_;
@@ -168,6 +173,7 @@ class Head : private AgreementHost {
   NeededPayloads needed_;
   HistoryDesk history_{context_, reports_};
   DataDesk data_{context_};
+  EvaluationDesk evaluations_{context_};
   Lockstep lockstep_;
   std::unique_ptr<Contributor> contributor_;
   std::unique_ptr<SiteClaims> claims_;

@@ -12,6 +12,7 @@ constexpr Duration kFollowerReportEvery = 600ms;
 // The part of a report that the leader must hear at once. The rest can wait for the next one.
 std::string NewsIn(proto::Report report) {
   report.clear_bytes_per_s();
+  report.clear_link_use();
   report.clear_no_route();
   report.clear_relayed();
   report.clear_uptime_s();

@@ -426,8 +426,12 @@ std::optional<proto::Manifest> Coordinator::NextManifest(Instant now) {
   for (const RegionId region : roster_.live_regions()) {
     AddConstants(roster_.report(region), ledger_, manifest);
   }
-  // While a cut is open, history waits for its manifest, so as not to hold that up.
-  if (manifest.ByteSizeLong() > 0 || cuts_.empty()) historian_.Amend(manifest);
+  // While a cut is open, these wait for its manifest, so as not to hold that up.
+  if (manifest.ByteSizeLong() > 0 || cuts_.empty()) {
+    historian_.Amend(manifest);
+    AddEvaluations(roster_, ledger_, manifest);
+  }
+  if (manifest.has_payload()) AddLinkUse(roster_, manifest);
   if (manifest.ByteSizeLong() == 0) return std::nullopt;
   return manifest;
 }

@@ -28,7 +28,8 @@ bool IsStored(const proto::Kept& kept, std::uint32_t stripes) {
 }
 
 std::size_t CountPins(const KeptVersions& kept) {
-  return std::ranges::count_if(kept, [](const auto& each) { return each.second.pinned(); });
+  return std::ranges::count_if(
+      kept, [](const auto& each) { return each.second.pinned() && !each.second.milestone(); });
 }
 
 std::string NameKept(const proto::Kept& kept) {
@@ -107,6 +108,7 @@ void Historian::Amend(proto::Manifest& manifest) const {
                                                         quota > 0 && unstored < kMostUnstored) {
     kept[version].set_version(version);
   }
+  PinMilestone(manifest, kept);
   for (const auto& [version, each] : kept) {
     const auto old = before.find(version);
     if (old == before.end() || old->second.pinned() != each.pinned() ||
@@ -139,7 +141,19 @@ void Historian::GrantPins(KeptVersions& kept) const {
     }
     kept[version].set_version(version);
     kept[version].set_pinned(pin);
+    kept[version].clear_milestone();
   }
+}
+
+void Historian::PinMilestone(const proto::Manifest& manifest, KeptVersions& kept) const {
+  if (!config_.keep_every_tokens || CountMilestones(kept) >= kMaxMilestones) return;
+  const std::uint64_t every = *config_.keep_every_tokens;
+  const Progress before = ledger_.progress();
+  if (After(before, manifest).tokens / every <= before.tokens / every) return;
+  proto::Kept& added = kept[manifest.version()];
+  added.set_version(manifest.version());
+  added.set_pinned(true);
+  added.set_milestone(true);
 }
 
 void Historian::RecordStored(KeptVersions& kept) const {

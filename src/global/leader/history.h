@@ -41,6 +41,7 @@ class Historian {
 
  private:
   void GrantPins(KeptVersions& kept) const;
+  void PinMilestone(const proto::Manifest& manifest, KeptVersions& kept) const;
   void RecordStored(KeptVersions& kept) const;
   [[nodiscard]] std::vector<std::uint64_t> Periodic(const KeptVersions& kept) const;
   [[nodiscard]] std::size_t Quota() const;

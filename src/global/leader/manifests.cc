@@ -10,6 +10,7 @@
 #include "global/leader/beat.h"
 #include "global/leader/update_rule.h"
 #include "work/cutback.h"
+#include "work/figures.h"
 
 namespace headwater {
 namespace {
@@ -109,6 +110,27 @@ void AddConstants(const proto::Report& report, const Ledger& ledger, proto::Mani
   const auto is_offered = [&](const TensorSpec& tensor) { return names.contains(tensor.name); };
   if (std::ranges::any_of(ledger.constants(), is_offered)) return;
   *manifest.mutable_constants() = ToProto(offered);
+}
+
+void AddEvaluations(const HubRoster& roster, const Ledger& ledger, proto::Manifest& manifest) {
+  for (const RegionId region : roster.live_regions()) {
+    for (const proto::Evaluation& each : roster.report(region).evaluations()) {
+      if (each.version() < ledger.tip().versions && !ledger.evaluations().Has(each) &&
+          std::ranges::count(manifest.evaluations(), each.id(), &proto::Evaluation::id) == 0 &&
+          CheckFigures(each).ok()) {
+        *manifest.add_evaluations() = each;
+      }
+    }
+  }
+}
+
+void AddLinkUse(const HubRoster& roster, proto::Manifest& manifest) {
+  for (const RegionId region : roster.live_regions()) {
+    const std::uint32_t use = roster.report(region).link_use();
+    if (use == 0) continue;
+    manifest.mutable_link_use()->Resize(static_cast<int>(roster.size()), 0);
+    manifest.set_link_use(static_cast<int>(region), use);
+  }
 }
 
 void AddClosure(RegionId region, const Ledger& ledger, proto::Manifest& manifest) {

@@ -32,4 +32,8 @@ void AddConstants(const proto::Report& report, const Ledger& ledger, proto::Mani
 // has a verdict.
 void AddClosure(RegionId region, const Ledger& ledger, proto::Manifest& manifest);
 
+// Those that hubs have reported, and the ledger lacks.
+void AddEvaluations(const HubRoster& roster, const Ledger& ledger, proto::Manifest& manifest);
+void AddLinkUse(const HubRoster& roster, proto::Manifest& manifest);
+
 }  // namespace headwater

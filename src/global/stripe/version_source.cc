@@ -55,6 +55,25 @@ VersionSource::VersionSource(const StripeContext& context, Archive& archive, con
                              const GlobalModel& model)
     : context_(context), archive_(archive), chain_(chain), model_(model) {}
 
+Result<std::shared_ptr<const VersionSource::Recipe>> VersionSource::Hold(std::uint64_t version) {
+  if (auto held = FindHeld(version)) return held;
+  auto recipe = Open(version);
+  HW_TRY(recipe);
+  if (!(*recipe)->base) return Gone(version);
+  std::erase_if(held_, [](const auto& each) { return each.second.expired(); });
+  if (held_.size() >= kMaxHeld) {
+    return Error{
+        ErrorCode::kUnavailable,
+        fmt::format("readers hold {} other versions at this hub, which is the limit", kMaxHeld)};
+  }
+  held_[version] = *recipe;
+  return recipe;
+}
+
+std::shared_ptr<const VersionSource::Recipe> VersionSource::FindHeld(std::uint64_t version) const {
+  return held_.contains(version) ? held_.at(version).lock() : nullptr;
+}
+
 Result<std::shared_ptr<const VersionSource::Recipe>> VersionSource::Open(std::uint64_t version) {
   const StepBook& book = context_.book;
   if (book.version() < version) return Gone(version);
@@ -67,6 +86,8 @@ Result<std::shared_ptr<const VersionSource::Recipe>> VersionSource::Open(std::ui
     for (std::uint64_t step = recipe.base->version + 1; step <= version; ++step) {
       recipe.steps.push_back({book.at(step).name, book.Rule(step)});
     }
+  } else if (auto held = FindHeld(version)) {
+    return held;  // The book forgets old steps, also those that the disk still has.
   }
   auto shared = std::make_shared<const Recipe>(std::move(recipe));
   open_.push_back(shared);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -15,6 +16,9 @@ namespace headwater {
 
 class VersionSource {
  public:
+  // Each may keep a checkpoint that the disk would otherwise be rid of.
+  static constexpr std::size_t kMaxHeld = 4;
+
   // The payloads that it names stay on the disk for as long as it lives.
   struct Recipe {
     struct Step {
@@ -32,6 +36,9 @@ class VersionSource {
   VersionSource(const StripeContext& context, Archive& archive, const Chain& chain,
                 const GlobalModel& model);
 
+  // As Open, for a reader that may take long. Fails with kNotFound unless the disk rebuilds the
+  // version, and with kUnavailable while readers hold kMaxHeld others.
+  Result<std::shared_ptr<const Recipe>> Hold(std::uint64_t version);
   // Fails for a version that is not in the book.
   Result<std::shared_ptr<const Recipe>> Open(std::uint64_t version);
   // Gives one or more shards, from `first` on. Fails with kNotFound if the version is gone.
@@ -41,6 +48,8 @@ class VersionSource {
   void ListInUse(std::vector<Digest>& names);
 
  private:
+  [[nodiscard]] std::shared_ptr<const Recipe> FindHeld(std::uint64_t version) const;
+
   void Replay(const std::shared_ptr<const Recipe>& recipe, Range shards, Vectors vectors,
               Done done);
 
@@ -49,6 +58,7 @@ class VersionSource {
   const Chain& chain_;
   const GlobalModel& model_;
   std::vector<std::weak_ptr<const Recipe>> open_;
+  std::map<std::uint64_t, std::weak_ptr<const Recipe>> held_;
 };
 
 }  // namespace headwater

@@ -42,6 +42,8 @@ class HubView {
   // Passes `wish` on first, if there is one.
   virtual Result<proto::History> History(const std::optional<proto::Wish>& wish) = 0;
   virtual Result<proto::DataAnswer> Data(const proto::DataQuery& query) = 0;
+  // As EvaluationDesk::Ask.
+  virtual Result<bool> Record(const proto::Evaluation& evaluation) = 0;
   // The ledger's newest version, once a majority has confirmed that none newer was acknowledged
   // before this call. The hub may not hold its values yet.
   virtual Result<proto::Answer::Acknowledged> Acknowledged(Duration patience) = 0;

@@ -88,6 +88,7 @@ class Conversation {
     if (const Status known = channel_->KnowsWhoIsRevoked(); !known.ok() && !only_looks)
       return Send(FailureOf(known.error()));
     if (question.has_pull()) return SendPart(question.pull());
+    if (question.has_hold()) return Send(Hold(question.hold()));
     if (hub_ == nullptr) return Send(Redirect());
     switch (question.kind_case()) {
       case proto::Question::kNewest:
@@ -102,6 +103,8 @@ class Conversation {
         return Send(History(question.wish()));
       case proto::Question::kData:
         return Send(Data(question.data()));
+      case proto::Question::kEvaluation:
+        return Send(Record(question.evaluation()));
       case proto::Question::kEntries:
         return Send(Entries(question.entries()));
       case proto::Question::kLookup:
@@ -221,6 +224,32 @@ class Conversation {
     return answer;
   }
 
+  // A site may not, or a broken one could speak for the versions that it has ruined.
+  Result<proto::Answer> Record(proto::Evaluation evaluation) {
+    const Identity& peer = channel_->peer();
+    if (peer.role == Role::kSite) {
+      return Error{ErrorCode::kRefused,
+                   "a site's credential may not report figures; get a reader's with `headwater "
+                   "issue DIR --reader NAME`"};
+    }
+    evaluation.DiscardUnknownFields();
+    evaluation.set_reporter(peer.role == Role::kReader ? peer.name : peer.Holder());
+    const Result<bool> recorded = hub_->Record(evaluation);
+    HW_TRY(recorded);
+    proto::Answer answer;
+    answer.set_recorded(*recorded);
+    return answer;
+  }
+
+  Result<proto::Answer> Hold(std::uint64_t version) {
+    auto held = stripe_.Hold(version);
+    HW_TRY(held);
+    held_ = *std::move(held);
+    proto::Answer answer;
+    answer.set_held(true);
+    return answer;
+  }
+
   Result<proto::Answer> History(const std::optional<proto::Wish>& wish) {
     if (wish && !MayOperate(channel_->peer())) return Error{ErrorCode::kRefused, kOnlyOperators};
     if (wish && !proto::Wish::Kind_IsValid(wish->kind()))
@@ -282,6 +311,7 @@ class Conversation {
   StripeView& stripe_;
   const ClusterConfig& config_;
   std::atomic<int>& model_reads_;
+  StripeView::Held held_;
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -16,10 +17,13 @@ namespace headwater {
 class StripeView {
  public:
   using Sink = std::function<Status(ByteView values)>;
+  using Held = std::shared_ptr<const void>;
 
   virtual ~StripeView() = default;
 
   [[nodiscard]] virtual StripeId stripe() const = 0;
+  // As VersionSource::Hold.
+  virtual Result<Held> Hold(std::uint64_t version) = 0;
   // Where readers reach each stripe, the head first. A stripe that isn't the head has only that.
   [[nodiscard]] virtual std::vector<std::string> addresses() const = 0;
   // Passes this stripe's values to `take`, in order. It stops at the first failure. That is

@@ -44,6 +44,15 @@ function showVerdict({ run, region, cluster }) {
   );
 }
 
+function showEvaluated({ cluster }) {
+  byId("evaluated").replaceChildren(
+    ...Object.entries(cluster.evaluated).map(([name, { version, value }]) =>
+      html("div", {}, html("dt", {}, "Evaluated ", html("bdi", {}, name)),
+        html("dd", {}, value === null ? "not finite" : precise(value),
+          html("small", {}, ` at version ${whole(version)}`)))),
+  );
+}
+
 function cellsOf(hub) {
   if (hub.error !== undefined) return [hub.region, "unreachable", ...Array(13).fill("–")];
   const { training, slow, removed, refused } = hub.site_counts;
@@ -125,9 +134,16 @@ function healthPlots(versions) {
       plot(title, points, { [key]: (point) => point[key] }, { ...options, byVersion: true }));
 }
 
-function showPlots({ region, hubs, versions }, points) {
+function evaluatedPlots(losses) {
+  if (losses.filter(({ value }) => value !== null).length < 2) return [];
+  return [plot("Evaluated loss of the versions", [...losses].reverse(), { loss: ({ value }) => value },
+    { fromZero: false, format: precise, byVersion: true })];
+}
+
+function showPlots({ region, hubs, versions, evaluated_losses }, points) {
   const budget = hubs.find((hub) => hub.region === region).budget_mbit_s;
   byId("plots").replaceChildren(
+    ...evaluatedPlots(evaluated_losses),
     ...healthPlots(versions),
     plot("Version", points, { version: (point) => point.version }, { fromZero: false, format: whole }),
     plot("Goodput of the run, tokens/s", points, { goodput: (point) => point.goodput_tokens_s }),
@@ -150,6 +166,7 @@ async function refresh() {
   try {
     const [picture, points] = await Promise.all([read("status.json"), read("history.json")]);
     showVerdict(picture);
+    showEvaluated(picture);
     showHubs(picture);
     showPlots(picture, points);
     answeredAt = new Date();

@@ -18,6 +18,7 @@ sys.path[:0] = [str(HERE.parents[1] / "python"), str(HERE.parents[2] / "python")
 import numpy as np  # noqa: E402
 from headwater import ArraySite  # noqa: E402
 from local_run import REGIONS, LocalRun, headwater_command, step_until  # noqa: E402
+from readers import reader_of  # noqa: E402
 
 RANDOM = np.random.default_rng(4)
 
@@ -52,9 +53,14 @@ def train(run, versions):
 
 def main(name):
     with tempfile.TemporaryDirectory() as folder:
-        run = LocalRun(Path(folder) / "run", "wan_bits = 1.2\nbeat = 0.3\ncheckpoint_every = 100")
+        run = LocalRun(
+            Path(folder) / "run",
+            "wan_bits = 1.2\nbeat = 0.3\ncheckpoint_every = 100\nkeep_every_tokens = 30000",
+        )
         with run:
             train(run, 4)
+            with reader_of(run).hold(3) as version:
+                version.report({"loss": 2.5})
             headwater_command("pin", run.folder, "3")
             headwater_command("restore", run.folder, "3", "--rewind")
             train(run, 4)
