@@ -114,3 +114,12 @@ at a step's end, so a round holds a step, an upload and a fold, in whole steps. 
 
 The link is a quarter of what a site's tunnel carried in each cluster, since it serves four stripes. With 600, the 13B period is 37% short.
 The model was fitted with these runs in sight. **Cores miss the 20%:** the costs are those of a Zen 3, and the measured means include outages.
+
+## The second run
+
+**The question.** Recovery has been rebuilt with [shifts](shifts.md) and [warm spares](warm-spares.md), but was measured only at 10M values on 4 stripes.
+Do all promises hold at 13B values, through a power cut and a lost machine? Does a struck region's work count again within 5 periods?
+One machine can't answer that: the three hubs and their sites need 1,950 GB of memory.
+
+A pilot comes first, with a sixteenth of the stripes at their full size, which still needs 120 GB. Its questions are how few machines the sites can have
+before their links alone break P6's limit, and whether the copies fit the disks.
