@@ -12,6 +12,7 @@ namespace headwater::lab {
 namespace {
 
 constexpr std::chrono::seconds kHubTimeout{3};
+constexpr int kTriesForTheOnlySnapshot = 10;
 
 struct Options {
   HubAddress hub;
@@ -55,7 +56,11 @@ Status SaveSnapshots(const Options& options, const Record& record) {
     HW_TRY(snapshots.SaveIfDue(**reader, Clock::now()));
     std::this_thread::sleep_for(std::chrono::milliseconds(options.poll_ms));
   }
-  return snapshots.SaveIfNew(**reader, Clock::now());
+  for (int tried = 1;; ++tried) {
+    HW_TRY(snapshots.SaveIfNew(**reader, Clock::now()));
+    if (!snapshots.lacks_the_only_one() || tried == kTriesForTheOnlySnapshot) return {};
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+  }
 }
 
 Status Run(const Options& options) {

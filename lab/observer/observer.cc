@@ -1,5 +1,6 @@
 #include "observer/observer.h"
 
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -97,6 +98,7 @@ Status Snapshots::SaveIfNew(Reader& reader, Instant now) {
       });
   if (!model.ok()) {
     if (model.error().code == ErrorCode::kCorrupt) return model.error();
+    spdlog::warn("a snapshot failed: {}", model.error().message);
     return {};
   }
   const auto path =

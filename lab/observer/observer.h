@@ -49,6 +49,8 @@ class Snapshots {
   Status SaveIfDue(Reader& reader, Instant now);
   Status SaveIfNew(Reader& reader, Instant now);
 
+  [[nodiscard]] bool lacks_the_only_one() const { return settings_.every_s < 0 && !saved_; }
+
  private:
   [[nodiscard]] Status Write(const Model& model, const std::filesystem::path& path) const;
 
