@@ -76,3 +76,34 @@ With [that rule](strong-directions.md) and rounds of one step, on an idle machin
 | Regions as replicas | 247, 238, 263 | |
 
 The ratios are 0.62 and 0.35. At 0.0045, on a loaded machine where sites were busy for only 0.92, we took 86, 84 and 88 s. The period is still 3.9 s for a payload of 2.7 s.
+
+## At release 0.3.0
+
+The goal was half the time of the strongest torchft, in its newest release. **It is missed: the ratio is still 0.62.**
+The newest release is still 0.2.0. The nightly build of 2026-10-26 has the same `local_sgd.py`, which holds DiLoCo, and another interface for process groups. We did not run that build.
+
+Both inner rates were tuned again, on seeds 199 and 200. The other settings stayed. Figures are seconds to the target.
+
+| System | 0.0014 | 0.002 | 0.003 | 0.0045 | 0.006 |
+|---|---|---|---|---|---|
+| Headwater, at b81419cf | | 99, 97 | 89, 89 | 84, 87 | **83, 84** |
+| Whitened torchft | 141, 141 | **140, 141** | 141, 143 | | |
+
+The best rates then ran on seeds 201 to 203, on a virtual machine of 32 cores with no other work. For each seed, Headwater and the whitened setup ran side by side. No run was refused.
+
+| System | Calm | Ratio | With faults | Ratio |
+|---|---|---|---|---|
+| Headwater | 85, 86, 86 | | 86, 87, 89 | |
+| Whitened torchft | 138, 137, 139 | 0.62 | 166, 169, 145 | 0.52 |
+| Regions as replicas | 240, 244, 237 | 0.36 | 341, 328, 392 | 0.26 |
+| Sites as replicas | 318, 324, 327 | 0.26 | | |
+| Synchronous AdamW, with free links | 75, 72, 73 | 1.18 | | |
+
+**Why the goal is missed.** Half of 138 s is 69 s, which is less than synchronous AdamW needs with free links and no slow sites.
+Faster links would not get us there either. With links 1,400 times as fast, the period falls from 3.9 to 0.6 s, but the time to a loss of 2.374 falls only from 75 to 71 s.
+Half of the sites are slow here, so ours train on 0.83 of the tokens that the synchronous run has in the same time. At equal tokens the two are level (calculated).
+So the goal needs a rule that gets a quarter more out of each token.
+
+**The ratio with faults flatters us.** The partition begins at 127 s, when we have passed the target. Before it, the faults cost neither system much.
+
+On the fast links Headwater took 71, 72 and 70 s, and torchft with gradients at every step 116, 109 and 104 s.

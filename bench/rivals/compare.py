@@ -11,6 +11,7 @@ from pathlib import Path
 
 from headwater_lab.running.process import command_line, flags
 from headwater_lab.scenarios.scenario_file import parse_scenario
+from plot import PLOT, draw
 from real import run_real
 from report import Run, load_results, print_table, refusal, save_results
 from setting import CONDITIONS, TARGETS, scenario_source
@@ -73,6 +74,11 @@ def show_results(_: argparse.Namespace) -> int:
     return 0
 
 
+def plot_results(_: argparse.Namespace) -> int:
+    draw(load_results())
+    return 0
+
+
 def system_and_rates(text: str) -> tuple[str, list[float]]:
     name, _, rates = text.partition("@")
     if name not in SYSTEMS:
@@ -107,6 +113,7 @@ def main() -> int:
     one.add_argument("--out", type=Path, default=Path("out/rivals/trial"))
     one.set_defaults(action=run_one)
     commands.add_parser("results", help="print the recorded runs").set_defaults(action=show_results)
+    commands.add_parser("plot", help=f"draw them as {PLOT.name}").set_defaults(action=plot_results)
     options = parser.parse_args()
     return int(options.action(options))
 

@@ -24,7 +24,7 @@ _REGION_CONDITIONS: dict[str, Settings] = {"calm": {}, "faults": _WATCHFUL | {"d
 SYSTEMS = {
     "headwater": System(
         "headwater",
-        {"rate": 0.003},
+        {"rate": 0.006},
         {"calm": {}, "faults": {}, "fast": {"duration_s": 240}},
     ),
     # torchft, regions as replicas, whitened outer step, 4-bit ring.
