@@ -24,7 +24,8 @@ class Lobby final : private HubView, private StripeView, private regional::SiteC
   }
 
   Status Open() {
-    HW_TRY(port_.Open(assignment_.options.tls, assignment_.options.site_listen()));
+    HW_TRY(port_.Open(assignment_.options.tls, assignment_.options.site_listen(),
+                      assignment_.site_address()));
     port_.Start(*this);
     return {};
   }

@@ -47,7 +47,7 @@ Status StripeHost::OpenSites() {
           .send = [this](const proto::RegionReport& report) { Report(report); },
           .wake = [this] { Wake(); },
           .on_reader = std::bind_front(&ReaderService::Serve, readers_.get())});
-  return sites_->Listen(options.tls, options.site_listen());
+  return sites_->Listen(options.tls, options.site_listen(), assignment().site_address());
 }
 
 void StripeHost::MakeStripe(GivenStart first_weights) {

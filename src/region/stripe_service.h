@@ -32,8 +32,9 @@ class StripeService final : public SiteConnection::Owner {
   StripeService(const ClusterConfig& config, RegionId self, Options options);
   ~StripeService() override { Stop(); }
 
-  Status Listen(const TlsContext& tls, const std::string& address) {
-    return port_.Open(tls, address);
+  Status Listen(const TlsContext& tls, const std::string& address,
+                const std::string& machine = "") {
+    return port_.Open(tls, address, machine);
   }
   // Takes connections from now on. A head in this process gets them all.
   void Serve(SiteConnection::Owner* head = nullptr) {

@@ -32,6 +32,26 @@ TEST(AddressBook, ASilentAddressHoldsUpTheNextOnlyBriefly) {
   EXPECT_EQ(book.Begin(kStart + 451ms), "b:1");
 }
 
+TEST(AddressBook, AGivenAddressStandsForTheMachineThatAnswersThere) {
+  AddressBook book = *AddressBook::Parse("gate:1,gate:2,c:1");
+  book.Learn("b:1");
+  EXPECT_EQ(book.WayTo("b:1"), std::nullopt);
+  EXPECT_EQ(book.WayTo("c:1"), "c:1");
+
+  book.Identify("gate:2", "b:1");
+  book.Learn("b:1");
+  EXPECT_EQ(book.size(), 3);
+  EXPECT_THAT(book.Unidentified(), testing::ElementsAre("gate:1", "c:1"));
+  book.FavourMachine("b:1");
+  EXPECT_EQ(book.Begin(kStart), "gate:2");
+
+  book.Identify("gate:2", "a:1");
+  book.Identify("c:1", "d:1");
+  EXPECT_EQ(book.WayTo("a:1"), "gate:2");
+  EXPECT_EQ(book.WayTo("b:1"), std::nullopt);
+  EXPECT_EQ(book.WayTo("c:1"), std::nullopt);
+}
+
 // How often it dials each address in that time, if all refuse at once.
 std::map<std::string, int> DialsIn(AddressBook& book, Instant from, Instant to) {
   std::map<std::string, int> dials;

@@ -38,7 +38,7 @@ Result<AddressBook> AddressBook::Parse(std::string_view list) {
 }
 
 void AddressBook::Learn(const std::string& address) {
-  if (entries_.size() < kMaxAddresses && CheckAddress(address).ok() &&
+  if (entries_.size() < kMaxAddresses && CheckAddress(address).ok() && !WayTo(address) &&
       std::ranges::find(entries_, address, &Entry::address) == entries_.end()) {
     entries_.push_back({address});
   }
@@ -48,6 +48,33 @@ void AddressBook::Favour(const std::string& address) {
   Learn(address);
   const auto found = std::ranges::find(entries_, address, &Entry::address);
   if (found != entries_.end()) std::rotate(entries_.begin(), found, found + 1);
+}
+
+void AddressBook::Identify(const std::string& address, const std::string& machine) {
+  const auto found = std::ranges::find(entries_, address, &Entry::address);
+  if (found == entries_.end()) return;
+  found->machine = machine;
+  if (machine == address) return;
+  std::erase_if(entries_, [&](const Entry& entry) {
+    return entry.address == machine && !entry.given && !entry.began;
+  });
+}
+
+std::optional<std::string> AddressBook::WayTo(const std::string& machine) const {
+  if (machine.empty()) return std::nullopt;
+  const auto known = std::ranges::find(entries_, machine, &Entry::machine);
+  if (known != entries_.end()) return known->address;
+  const auto own = std::ranges::find(entries_, machine, &Entry::address);
+  if (own != entries_.end() && own->given && own->machine.empty()) return machine;
+  return std::nullopt;
+}
+
+std::vector<std::string> AddressBook::Unidentified() const {
+  std::vector<std::string> addresses;
+  for (const Entry& entry : entries_) {
+    if (entry.given && entry.machine.empty()) addresses.push_back(entry.address);
+  }
+  return addresses;
 }
 
 Instant AddressBook::DueAt(const Entry& entry) const {

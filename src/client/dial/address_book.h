@@ -25,9 +25,19 @@ class AddressBook {
   // From "host:port,host:port,...". The first is the favourite.
   static Result<AddressBook> Parse(std::string_view list);
 
-  // Both ignore what isn't an address, and any past the limit.
+  // Both ignore what isn't an address, and any past the limit. Learn also ignores a machine that
+  // another address leads to.
   void Learn(const std::string& address);
   void Favour(const std::string& address);
+
+  // A hub names each machine by its site_address, but behind a gateway only the given addresses
+  // work. This notes which machine has answered at `address`. Empty if none did.
+  void Identify(const std::string& address, const std::string& machine);
+  // The address at which that machine has answered, or its own if the user named that.
+  [[nodiscard]] std::optional<std::string> WayTo(const std::string& machine) const;
+  void FavourMachine(const std::string& machine) { Favour(WayTo(machine).value_or(machine)); }
+  // The given addresses that may lead to any machine.
+  [[nodiscard]] std::vector<std::string> Unidentified() const;
 
   // Shortens its longer pauses by up to half, for a `random` from 0 to 1, so that the ranks that
   // have lost a hub together don't dial together.
@@ -53,6 +63,7 @@ class AddressBook {
     bool given = false;
     std::optional<Instant> began;  // While it is being dialed.
     std::optional<Instant> ended;
+    std::string machine;
   };
 
   [[nodiscard]] Instant DueAt(const Entry& entry) const;

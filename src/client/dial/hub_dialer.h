@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "client/dial/address_book.h"
@@ -29,10 +30,19 @@ class HubDialer {
   // Ends the search. The next one starts with this address.
   void Found(const std::string& address);
 
+  // Where to dial the machine that the hub calls `machine`: at a given address that leads there, or
+  // else at that very address. To find out, it may dial the given ones.
+  asio::awaitable<std::string> FindWayTo(std::string machine, Duration timeout);
+  asio::awaitable<Result<std::shared_ptr<Channel>>> DialMachine(std::string machine,
+                                                                Duration timeout);
+
   AddressBook& book() { return book_; }
 
  private:
   asio::awaitable<void> Dial(std::string address, std::uint64_t search);
+  // Dials, and tells the book who answered.
+  asio::awaitable<Result<std::shared_ptr<Channel>>> Meet(std::string address, Duration timeout);
+  void Survey(const std::string& address);
 
   TlsContext tls_;
   AddressBook book_;
@@ -40,6 +50,7 @@ class HubDialer {
   asio::steady_timer wake_;
   std::deque<Outcome> outcomes_;  // At most one for each address.
   std::uint64_t searches_ = 0;
+  std::set<std::string> surveyed_;  // Those that have yet to answer.
 };
 
 }  // namespace headwater

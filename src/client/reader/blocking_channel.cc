@@ -23,6 +23,18 @@ Status BlockingChannel::Dial(HubDialer& dialer, std::string& address) {
   return Finish(Keep(dialer, address, channel_));
 }
 
+std::string BlockingChannel::FindWayTo(HubDialer& dialer, const std::string& machine) {
+  std::optional<std::string> way;
+  asio::co_spawn(io_, dialer.FindWayTo(machine, timeout_),
+                 [&](const std::exception_ptr& thrown, std::string found) {
+                   if (thrown) std::rethrow_exception(thrown);
+                   way = std::move(found);
+                 });
+  io_.restart();
+  while (!way) io_.run_one();
+  return *way;
+}
+
 Status BlockingChannel::Read(google::protobuf::MessageLite& header, Bytes& body) {
   return Finish(channel_->Read(header, body));
 }

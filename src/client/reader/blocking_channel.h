@@ -16,6 +16,8 @@ class BlockingChannel {
 
   // Takes the next outcome of a dialer that runs on io(), and says whose it is.
   Status Dial(HubDialer& dialer, std::string& address);
+  // As in HubDialer. The connection stays open.
+  std::string FindWayTo(HubDialer& dialer, const std::string& machine);
   // Both require is_open().
   Status Read(google::protobuf::MessageLite& header, Bytes& body);
   Status Write(const google::protobuf::MessageLite& header);

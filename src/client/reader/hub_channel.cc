@@ -28,7 +28,14 @@ Status HubChannel::Search(const std::function<Status()>& attempt) {
   proto::FromSite hello;
   hello.mutable_hello()->set_reader(true);
   std::map<std::string, std::string> failures;
-  while (failures.size() < dialer_.book().size()) {
+  const AddressBook& book = dialer_.book();
+  const auto has_untried = [&] {
+    for (std::size_t at = 0; at < book.size(); ++at) {
+      if (!failures.contains(book.address(at))) return true;
+    }
+    return false;
+  };
+  while (has_untried()) {
     Status status = channel_.Dial(dialer_, address_);
     if (status.ok()) status = channel_.Write(hello);
     if (status.ok()) status = attempt();
@@ -69,7 +76,7 @@ Status HubChannel::Exchange(const proto::Question& question, Answer& answer) {
   }
   if (!answer.has_redirect()) return {};
   channel_.Close();
-  dialer_.book().Favour(answer.redirect());
+  dialer_.book().FavourMachine(answer.redirect());
   return Error{ErrorCode::kUnavailable, fmt::format("{} isn't the hub's head", address_)};
 }
 
@@ -93,6 +100,10 @@ Status HubChannel::Pull(const proto::Question& question, ModelBuilder::Part& par
 
 void HubChannel::Learn(const google::protobuf::RepeatedPtrField<std::string>& addresses) {
   for (const std::string& address : addresses) dialer_.book().Learn(address);
+}
+
+Result<AddressBook> HubChannel::FindWayTo(const std::string& machine) {
+  return AddressBook::Parse(channel_.FindWayTo(dialer_, machine));
 }
 
 Error HubChannel::Lost(const Error& cause) const {

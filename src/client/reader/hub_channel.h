@@ -26,6 +26,8 @@ class HubChannel {
   Error Broken(std::string_view what);
   void Close() { channel_.Close(); }
   void Learn(const google::protobuf::RepeatedPtrField<std::string>& addresses);
+  // As in HubDialer, for a channel to that machine.
+  Result<AddressBook> FindWayTo(const std::string& machine);
   // Of the connection, or of the last attempt at one.
   [[nodiscard]] const std::string& address() const { return address_; }
 

@@ -307,7 +307,7 @@ class HubReader final : public Reader {
     if (count > 1) head_.Learn(model.stripe_addresses());
     std::vector<AddressBook> stripes;
     for (const std::string& address : model.stripe_addresses()) {
-      auto book = AddressBook::Parse(stripes.empty() ? head_.address() : address);
+      auto book = stripes.empty() ? AddressBook::Parse(head_.address()) : head_.FindWayTo(address);
       if (!book.ok()) return Broken("a stripe without an address");
       stripes.push_back(*std::move(book));
     }

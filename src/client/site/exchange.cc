@@ -221,14 +221,15 @@ void Exchange::OnDisconnect(const Error& error, bool for_good) {
     session.OnDisconnect();
     if (for_good) refusal_ = {error.code, error.message + weights_.NameWhatWasNotFinite()};
   });
-  const bool was_welcomed = std::exchange(welcomed_, false);
+  welcomed_ = false;
+  const bool was_connected = std::exchange(connected_, false);
   const bool redirected = error.code == ErrorCode::kCancelled;
   if (for_good || redirected ||
       std::exchange(complaints_[link_.address()], error.message) == error.message) {
     return;
   }
   Log(true, fmt::format("{} the hub at {}, and will keep dialing: {}",
-                        was_welcomed ? "lost" : "can't reach", link_.address(), error.message));
+                        was_connected ? "lost" : "can't reach", link_.address(), error.message));
 }
 
 Status Exchange::OnWelcome(const proto::Welcome& welcome) {
@@ -238,8 +239,12 @@ Status Exchange::OnWelcome(const proto::Welcome& welcome) {
   welcomed_ = true;
   if (Update([](Session& session) { return session.stock().TakeHurry(); })) SendHeartbeat();
   if (leaving_) SayLeaving();
-  Log(false, "connected to the hub at " + link_.address());
   return {};
+}
+
+void Exchange::OnConnected() {
+  connected_ = true;
+  Log(false, "connected to the hub at " + link_.address());
 }
 
 Status Exchange::OnAsk(const proto::Ask& ask) {

@@ -71,6 +71,7 @@ class Exchange final : private HubLink::Handler {
   [[nodiscard]] const StripeParts& parts() const override { return weights_.parts(); }
   [[nodiscard]] bool TakesModel(std::size_t part) const override;
   Status OnFrame(std::size_t part, const proto::ToSite& frame, ByteView body) override;
+  void OnConnected() override;
   void OnSent(std::uint64_t done_bytes, std::uint64_t total_bytes) override;
   void OnDisconnect(const Error& error, bool for_good) override;
 
@@ -121,6 +122,7 @@ class Exchange final : private HubLink::Handler {
   std::optional<PartialModel> partial_;
   std::shared_ptr<const CodedVector> newest_update_;  // Until a model settles it.
   std::uint64_t newest_update_number_ = 0;
+  bool connected_ = false;
   bool welcomed_ = false;
   bool giving_ = false;
   bool leaving_ = false;

@@ -124,8 +124,8 @@ class HubConnection::Lane final : public FrameLoop<proto::ToSite, proto::FromSit
   Duration idle_at_{};  // When it last owed no part of a model.
 };
 
-HubConnection::HubConnection(TlsContext tls, std::shared_ptr<Channel> control, Handler& handler)
-    : tls_(std::move(tls)),
+HubConnection::HubConnection(HubDialer& dialer, std::shared_ptr<Channel> control, Handler& handler)
+    : dialer_(dialer),
       handler_(handler),
       control_(std::move(control)),
       over_(control_->executor(), Instant::max()),
@@ -166,6 +166,8 @@ void HubConnection::WakeReaders() {
 void HubConnection::Attach(const proto::Welcome& welcome) {
   addresses_.assign(welcome.stripe_addresses().begin(), welcome.stripe_addresses().end());
   const std::vector<StripeId>& stripes = handler_.parts().stripes;
+  undialed_ = stripes.size() - 1;
+  if (undialed_ == 0) handler_.OnConnected();
   for (std::size_t part = 1; part < stripes.size(); ++part) {
     const auto lane = lanes_.emplace_back(std::make_shared<Lane>(shared_from_this(), part));
     proto::FromSite frame;
@@ -181,19 +183,22 @@ void HubConnection::Attach(const proto::Welcome& welcome) {
   }
 }
 
-asio::awaitable<void> HubConnection::Dial(std::shared_ptr<Lane> lane, std::string address) {
-  const Instant deadline = Clock::now() + silence_;
-  Result<std::shared_ptr<Channel>> channel = co_await Channel::Dial(tls_, address, silence_);
+asio::awaitable<void> HubConnection::Dial(std::shared_ptr<Lane> lane, std::string machine) {
+  // The hub hangs up after T, and that wouldn't say which stripe is out of reach.
+  const Instant deadline = Clock::now() + silence_ * 9 / 10;
+  Result<std::shared_ptr<Channel>> channel =
+      co_await dialer_.DialMachine(machine, deadline - Clock::now());
   // Giving up would make every rank of the site dial all its connections again.
   asio::steady_timer timer(over_.get_executor());
   for (const Duration pause : kStripeRedials) {
     if (channel.ok() || channel.error().code != ErrorCode::kUnavailable) break;
     co_await Wait(timer, pause);
     if (ended_ || Clock::now() >= deadline) break;
-    channel = co_await Channel::Dial(tls_, address, deadline - Clock::now());
+    channel = co_await dialer_.DialMachine(machine, deadline - Clock::now());
   }
   if (channel.ok()) {
     lane->Start(*channel);
+    if (--undialed_ == 0 && !ended_) handler_.OnConnected();
   } else {
     lane->Close(channel.error());
   }

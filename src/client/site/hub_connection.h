@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "client/dial/hub_dialer.h"
 #include "client/site/coded_vector.h"
 #include "client/site/weights.h"
 #include "net/channel.h"
@@ -29,10 +30,12 @@ class HubConnection : public std::enable_shared_from_this<HubConnection> {
     [[nodiscard]] virtual bool TakesModel(std::size_t part) const = 0;
     // A failure ends the connection.
     virtual Status OnFrame(std::size_t part, const proto::ToSite& frame, ByteView body) = 0;
+    // It has been welcomed, and has reached every stripe that it needs.
+    virtual void OnConnected() = 0;
     virtual void OnSent(std::uint64_t done_bytes, std::uint64_t total_bytes) = 0;
   };
 
-  HubConnection(TlsContext tls, std::shared_ptr<Channel> control, Handler& handler);
+  HubConnection(HubDialer& dialer, std::shared_ptr<Channel> control, Handler& handler);
 
   // Says Hello, and returns why the connection ended. The handler gets no call after that.
   asio::awaitable<Error> Serve();
@@ -49,19 +52,20 @@ class HubConnection : public std::enable_shared_from_this<HubConnection> {
  private:
   class Lane;  // The connection that carries one part.
 
-  asio::awaitable<void> Dial(std::shared_ptr<Lane> lane, std::string address);
+  asio::awaitable<void> Dial(std::shared_ptr<Lane> lane, std::string machine);
   asio::awaitable<void> EndSoon(std::shared_ptr<HubConnection> self, Error reason);
   Status OnFrame(std::size_t part, const proto::ToSite& frame, ByteView body);
   void OnLost(std::size_t part, const Error& cause);
   void Attach(const proto::Welcome& welcome);
 
-  TlsContext tls_;
+  HubDialer& dialer_;
   Handler& handler_;
   std::shared_ptr<Channel> control_;
   std::vector<std::shared_ptr<Lane>> lanes_;  // Until it ends.
   std::vector<std::string> addresses_;        // Of the stripes.
   asio::steady_timer over_;
   Duration silence_;
+  std::size_t undialed_ = 0;  // Of the lanes.
   bool answered_ = false;
   std::optional<Error> ended_;
 };

@@ -86,7 +86,7 @@ asio::awaitable<void> HubLink::DialForEver() {
     address_ = dialed.address;
     Error error;
     if (dialed.channel.ok()) {
-      connection_ = std::make_shared<HubConnection>(tls_, *std::move(dialed.channel), handler_);
+      connection_ = std::make_shared<HubConnection>(dialer_, *std::move(dialed.channel), handler_);
       ++connections_;
       error = co_await connection_->Serve();
       connection_.reset();
@@ -143,7 +143,7 @@ void HubLink::OnWelcome(const proto::Welcome& welcome) {
 
 Error HubLink::OnRedirect(const proto::Redirect& redirect) {
   Learn(redirect.site_addresses());
-  dialer_.book().Favour(redirect.head_address());
+  dialer_.book().FavourMachine(redirect.head_address());
   return {ErrorCode::kCancelled, "it isn't the hub's head"};
 }
 

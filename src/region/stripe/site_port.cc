@@ -20,8 +20,10 @@ constexpr std::size_t kConnectionsPerThread = 64;
 
 }  // namespace
 
-Status SitePort::Open(const TlsContext& tls, const std::string& address) {
-  auto listener = Listener::Open(io_, tls, address, std::bind_front(&SitePort::Accept, this));
+Status SitePort::Open(const TlsContext& tls, const std::string& address,
+                      const std::string& machine) {
+  auto listener =
+      Listener::OpenForSites(io_, tls, address, machine, std::bind_front(&SitePort::Accept, this));
   HW_TRY(listener);
   listener_ = *std::move(listener);
   return {};

@@ -16,7 +16,8 @@ class SitePort {
  public:
   explicit SitePort(Duration silence) : silence_(silence) {}
 
-  Status Open(const TlsContext& tls, const std::string& address);
+  // `machine` is as in Channel::machine.
+  Status Open(const TlsContext& tls, const std::string& address, const std::string& machine);
   // The owner is called only between these two. A second Start names that of later connections.
   void Start(SiteConnection::Owner& owner);
   void Stop();
