@@ -142,8 +142,9 @@ openssl:
 	printf '%s\n' '#!/bin/sh' 'exec "$(CURDIR)/$(PYTHON)" -m headwater_lab "$$@"' > $@
 	chmod +x $@
 
-.venv/tools-installed: .ci/requirements.txt | .venv/bin/headwater-lab
+.venv/tools-installed: .ci/requirements.txt .ci/install-helm | .venv/bin/headwater-lab
 	$(PYTHON) -m pip install --quiet --disable-pip-version-check -r $<
+	.ci/install-helm "$(CURDIR)/.venv/helm"
 	touch $@
 
 .venv/torch-installed: .ci/install-torch | .venv/bin/headwater-lab

@@ -131,6 +131,9 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | Entry | Subject |
 |---|---|
 | [deploying](deploying.md) | Following the guide as a new operator |
+| [schedulers](schedulers.md) | One command line for every start, the chart, and Slurm |
+| [gateways](gateways.md) | Finding a hub's machines through forwarded ports |
+| [mixed-builds](mixed-builds.md) | Naming builds, two protocols, and manifests as bytes |
 | [credentials](credentials.md) | Renewing and revoking credentials |
 | [status](status.md) | Seeing a whole run from one hub |
 | [run-health](run-health.md) | The loss, outliers and spikes |

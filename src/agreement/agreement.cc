@@ -245,6 +245,8 @@ Status Agreement::Vouch(Instant now) {
   return {};
 }
 
+Result<bool> Agreement::BeginRun() { return roles_->recovery.BeginRun(); }
+
 bool Agreement::TrustOwnLedger() {
   return roles_->recovered = roles_->recovered || roles_->DiskIsWhole();
 }

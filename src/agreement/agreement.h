@@ -71,6 +71,9 @@ class Agreement {
   // recovering, or with spares needs only a bare majority for that. If it is untrue, acknowledged
   // versions may be lost.
   Status Vouch(Instant now);
+  // An operator says that the run is new, so an empty disk may count as a formatted one. That needs
+  // an answer from every replica. Returns true, and changes nothing, if any has a vote or an entry.
+  Result<bool> BeginRun();
   // Whether Vouch would succeed, and has not yet.
   [[nodiscard]] bool may_be_vouched_for() const;
   // Whether it recovers, and too few replicas answer for that.

@@ -240,6 +240,25 @@ void Recovery::Vouch() {
   vouched_ = true;
 }
 
+// If this replica's vote has helped to choose anything, another replica still has that vote or the
+// entry, unless too many disks are lost. So an operator's mistake can't make an empty disk vote.
+Result<bool> Recovery::BeginRun() {
+  const std::vector<Report> heard = reports();
+  const auto has_past = [](const Report& report) {
+    return report.ledger_size > 0 || report.accepted.ballot() != 0;
+  };
+  if (acceptor_.ledger().size() > 0 || std::ranges::any_of(heard, has_past)) return true;
+  if (stage_ != Stage::kLearning || acceptor_.newest_epoch(acceptor_.voter_id()) != 0) return false;
+  if (machine_.value_or(0) != 0) {
+    return Error{ErrorCode::kUnavailable,
+                 "a spare has stripe 0; start the machine with --stripe 0"};
+  }
+  if (const std::size_t missing = acceptor_.quorum().size() - heard.size(); missing > 0)
+    return Error{ErrorCode::kUnavailable, "it needs to hear from " + MoreReplicas(missing)};
+  Begin(Stage::kIntroducing);
+  return false;
+}
+
 // A vote whose payload is gone shows that the disk is damaged. If it counted, recovery could wait
 // for ever for the payload of a manifest that was never chosen.
 void Recovery::InspectOwnDisk() {
@@ -329,12 +348,12 @@ std::string Recovery::waiting_for() const {
   if (Shortfall(heard) > 0 && machine_ && acceptor_.record().blank()) {
     return "recovery can't finish: too many replicas have empty or replaced disks. If another "
            "machine last served stripe 0 here, start it and stop this one. If the run has never "
-           "started, stop the stripes and format them";
+           "started, run `headwater begin DIR`";
   }
   if (Shortfall(heard) > 0) {
-    return "recovery can't finish: too many replicas have empty or damaged disks. Restore their "
-           "data folders, or export the model and begin a new run. If the run has never started, "
-           "stop the hubs and format them";
+    return "recovery can't finish: too many replicas have empty or damaged disks. If the run "
+           "has never started, run `headwater begin DIR`. Otherwise restore their data folders, or "
+           "export the model and start a new run";
   }
   return "recovery is fetching the ledger and the newest version";
 }

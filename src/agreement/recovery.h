@@ -27,6 +27,8 @@ class Recovery {
   [[nodiscard]] const char* AgainstVouching() const;
   // Requires that nothing is against it.
   void Vouch();
+  // As Agreement::BeginRun.
+  Result<bool> BeginRun();
 
   [[nodiscard]] bool displaced() const { return displaced_; }
   // Whether it has an operator's word, and still recovers.

@@ -22,6 +22,7 @@ int Main(int count, char** words) {
   AddPlan(line);
   AddCredentials(line);
   AddServe(line);
+  AddBegin(line);
   AddDrain(line);
   AddHistory(line);
   AddVouch(line);

@@ -476,6 +476,14 @@ class RunningHead final : private HubView, public StripeHost {
     return Ask([this] { return head_->Vouch(); });
   }
 
+  Result<bool> BeginRun() override {
+    Result<bool> has_begun = Ask([this] { return head_->BeginRun(); });
+    // All disks of a new run are new, so none could tell another who is revoked.
+    const TlsContext& tls = assignment().options.tls;
+    if (has_begun.ok() && !*has_begun && tls.in_doubt()) HW_TRY(tls.TrustRevocations());
+    return has_begun;
+  }
+
   [[nodiscard]] bool recovered() const {
     return head_->has_all_stripes() && head_->agreement().recovered();
   }

@@ -35,6 +35,7 @@ COMMANDS = [
     "credentials",
     "format",
     "serve",
+    "begin",
     "drain",
     "resume",
     "up",

@@ -56,6 +56,7 @@ def test_every_example_works(start, tmp_path, monkeypatch):
         "export",
     ):
         output(*example(command))
+    assert "has begun already" in call(*example("begin")).stderr
     assert "isn't recovering" in call(*example("vouch")).stderr
     end(site)
     end(cluster)

@@ -4,7 +4,7 @@ import resource
 import shutil
 import signal
 
-from command import REGIONS, output
+from command import REGIONS, output, refusal
 from hubs import Hubs, SufferingHub
 
 # No file may grow as large as the acceptor's, and a write that tries gets an error.
@@ -61,3 +61,10 @@ def test_a_spare_stays_when_a_worker_has_been_formatted_more_often_than_the_head
         hubs.logs(1, "it is a spare")
         hubs.advances()
         assert spare.poll() is None
+
+
+def test_the_runtime_folder_may_not_be_in_the_data_folder(tmp_path):
+    output("init", tmp_path, "--region=north")
+    folders = ("--data", tmp_path / "disk", "--runtime", tmp_path / "disk/run")
+    assert "must not be in the data" in refusal("serve", tmp_path, "--region=north", *folders)
+    assert not (tmp_path / "disk").exists()

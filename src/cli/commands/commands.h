@@ -19,6 +19,7 @@ void AddCredentials(CommandLine& line);
 void AddServe(CommandLine& line);
 void AddDrain(CommandLine& line);
 void AddHistory(CommandLine& line);
+void AddBegin(CommandLine& line);
 void AddVouch(CommandLine& line);
 void AddUp(CommandLine& line);
 void AddStatus(CommandLine& line);

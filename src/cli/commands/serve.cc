@@ -31,6 +31,11 @@ namespace {
 // A hub whose disk hangs never finishes stopping. A kill at any moment is safe.
 constexpr unsigned kStopLimitS = 10;
 
+// It ends with a slash.
+std::string FullNameOf(const Path& folder) {
+  return std::filesystem::weakly_canonical(std::filesystem::absolute(folder) / "") / "";
+}
+
 // Whoever can write the counter can make an old disk look current, so the folder is private.
 Result<Path> DefaultRuntimeFolder(const std::string& run, const Path& data) {
   const Path parent = fmt::format("/dev/shm/headwater-{}", ::geteuid());
@@ -42,8 +47,7 @@ Result<Path> DefaultRuntimeFolder(const std::string& run, const Path& data) {
                  fmt::format("can't make {} this user's folder; name one in memory with --runtime",
                              parent.string())};
   }
-  const Path disk = std::filesystem::weakly_canonical(std::filesystem::absolute(data) / "");
-  return parent / fmt::format("{}-{:016x}", run, DigestOf(AsBytes((disk / "").string())).low);
+  return parent / fmt::format("{}-{:016x}", run, DigestOf(AsBytes(FullNameOf(data))).low);
 }
 
 Result<TlsContext> LoadHubCredential(const ClusterFolder& cluster, RegionId self) {
@@ -163,6 +167,12 @@ Result<HubOptions> OptionsFor(const MachineArguments& arguments) {
   const auto runtime = arguments.runtime.empty() ? DefaultRuntimeFolder(cluster->config.run, data)
                                                  : Path(arguments.runtime);
   HW_TRY(runtime);
+  if (FullNameOf(*runtime).starts_with(FullNameOf(data))) {
+    return Error{
+        ErrorCode::kInvalid,
+        "--runtime must not be in the data folder, where it would make an old copy of that "
+        "folder pass for current; name one in memory"};
+  }
   const auto first_model = FindFirstModel(*cluster);
   HW_TRY(first_model);
   const auto formats = cluster->Formats(*self, *machine);

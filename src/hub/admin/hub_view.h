@@ -54,6 +54,10 @@ class HubView {
   virtual Result<Rest> Drain(bool drained) = 0;
   // As Agreement::Vouch, so only before it has recovered.
   virtual Status Vouch() = 0;
+  // As in Agreement.
+  virtual Result<bool> BeginRun() {
+    return Error{ErrorCode::kUnavailable, "the hub waits for its machines"};
+  }
 };
 
 }  // namespace headwater

@@ -85,7 +85,8 @@ class Conversation {
     if (const Status member = channel_->JudgeMember(); !member.ok())
       return Send(FailureOf(member.error()));
     const bool only_looks = question.has_look() || question.kind_case() == proto::Question::kStatus;
-    if (const Status known = channel_->KnowsWhoIsRevoked(); !known.ok() && !only_looks)
+    if (const Status known = channel_->KnowsWhoIsRevoked();
+        !known.ok() && !only_looks && !question.has_begin())
       return Send(FailureOf(known.error()));
     if (question.has_pull()) return SendPart(question.pull());
     if (question.has_hold()) return Send(Hold(question.hold()));
@@ -119,6 +120,8 @@ class Conversation {
         return Send(Acknowledged(std::chrono::milliseconds(question.acknowledged_within_ms())));
       case proto::Question::kVouch:
         return Send(Vouch());
+      case proto::Question::kBegin:
+        return Send(BeginRun());
       case proto::Question::kDrain:
         return Send(Drain(question.drain()));
       default:
@@ -195,6 +198,15 @@ class Conversation {
     HW_TRY(hub_->Vouch());
     proto::Answer answer;
     answer.set_vouched(true);
+    return answer;
+  }
+
+  Result<proto::Answer> BeginRun() {
+    if (!MayOperate(channel_->peer())) return Error{ErrorCode::kRefused, kOnlyOperators};
+    const Result<bool> has_begun = hub_->BeginRun();
+    HW_TRY(has_begun);
+    proto::Answer answer;
+    answer.set_begun(*has_begun);
     return answer;
   }
 

@@ -1,0 +1,84 @@
+// An operator's word that a run is new, in place of formatted disks.
+#include <gmock/gmock.h>
+
+#include "global/scripted_cluster.h"
+
+namespace headwater {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+void StartEmpty(ScriptedCluster& cluster, RegionId replicas) {
+  for (RegionId region = 0; region < replicas; ++region) cluster.Start(region, DiskTrust::kNone);
+  cluster.Run(5);
+}
+
+void ExpectAllToWork(ScriptedCluster& cluster, RegionId replicas) {
+  cluster.Run(10);
+  cluster.Propose(cluster[0].leader().value(), 7);
+  cluster.Run(1);
+  for (RegionId region = 0; region < replicas; ++region) {
+    EXPECT_TRUE(cluster[region].voting());
+    EXPECT_THAT(cluster.Names(region), ElementsAre(7));
+  }
+}
+
+TEST(Beginning, EmptyDisksVoteOnlyAfterTheWord) {
+  for (const RegionId replicas : {1, 2, 3, 5}) {
+    ScriptedCluster cluster(replicas, replicas);
+    StartEmpty(cluster, replicas);
+    for (RegionId region = 0; region < replicas; ++region) {
+      EXPECT_FALSE(cluster[region].may_vote());
+      EXPECT_THAT(cluster[region].waiting_for(), HasSubstr("headwater begin"));
+      EXPECT_FALSE(*cluster[region].BeginRun());
+    }
+    ExpectAllToWork(cluster, replicas);
+    EXPECT_TRUE(*cluster[0].BeginRun());
+  }
+}
+
+TEST(Beginning, MayBeRepeatedAfterTheOnlyHubThatWasToldHasFailed) {
+  for (const DiskTrust trust : {DiskTrust::kNone, DiskTrust::kMaybeOld, DiskTrust::kCurrent}) {
+    ScriptedCluster cluster(3, 3);
+    StartEmpty(cluster, 3);
+    ASSERT_TRUE(cluster[0].BeginRun().ok());
+    cluster.Run(5);
+    cluster.Start(0, trust);
+    cluster.Run(5);
+    for (const RegionId region : {0, 1, 2}) ASSERT_TRUE(cluster[region].BeginRun().ok());
+    ExpectAllToWork(cluster, 3);
+  }
+}
+
+TEST(Beginning, AMistakenWordRollsNothingBack) {
+  // Hubs 0 and 1 choose a version that hub 2 never hears of. Then hub 1 loses its disk.
+  ScriptedCluster cluster(3, 3);
+  for (const RegionId region : {0, 1}) cluster.Start(region, DiskTrust::kFormatted);
+  cluster.Run(5);
+  cluster.Propose(0, 7);
+  cluster.Run(1);
+  cluster.Stop(0);
+  for (const RegionId region : {1, 2}) cluster.Start(region, DiskTrust::kNone);
+  cluster.Run(5);
+  for (const RegionId region : {1, 2})
+    EXPECT_THAT(cluster[region].BeginRun().error().message, HasSubstr("1 more replica"));
+
+  cluster.loses = [](RegionId, RegionId, const auto& message) { return message.has_entries(); };
+  cluster.Start(0, DiskTrust::kCurrent);
+  cluster.Run(5);
+  for (const RegionId region : {1, 2}) EXPECT_TRUE(*cluster[region].BeginRun());
+  cluster.Run(20);
+  for (const RegionId region : {1, 2}) EXPECT_FALSE(cluster[region].may_vote());
+}
+
+TEST(Beginning, ASpareTakesNoWord) {
+  ScriptedCluster cluster(3, 3);
+  StartEmpty(cluster, 2);
+  cluster.Start(2, DiskTrust::kNone, MachineId(1));
+  cluster.Run(5);
+  EXPECT_THAT(cluster[2].BeginRun().error().message, HasSubstr("a spare has stripe 0"));
+}
+
+}  // namespace
+}  // namespace headwater

@@ -1,0 +1,124 @@
+"""The Helm chart, and its command lines as real processes."""
+
+import shutil
+import tomllib
+
+import pytest
+from command import call, eventually, objects, output, refusal
+from pods import CHART, HELM, Pods, files_in, helm, render
+
+pytestmark = pytest.mark.skipif(not HELM, reason="needs helm: see .ci/install-helm")
+FIVE = ["north", "east", "south", "west", "center"]
+
+
+def test_the_default_has_five_voters_and_one_eviction_at_a_time():
+    assert helm("lint", "--strict", CHART).returncode == 0
+    found = render()
+    budget = found["PodDisruptionBudget"]["run"]["spec"]
+    assert (len(found["StatefulSet"]), budget["maxUnavailable"]) == (5, 1)
+    for each in found["StatefulSet"].values():
+        pod = each["spec"]["template"]
+        assert budget["selector"]["matchLabels"].items() <= pod["metadata"]["labels"].items()
+        [hub] = pod["spec"]["containers"]
+        [runtime] = (
+            m for m in hub["volumeMounts"] if f"--runtime={m['mountPath']}" in hub["command"]
+        )
+        assert {"name": runtime["name"], "emptyDir": {"medium": "Memory"}} in pod["spec"]["volumes"]
+    assert list(render("--set=regions={east}")["StatefulSet"]) == ["run-east-0"]
+
+
+def test_hubs_get_what_commands_wrote_into_the_cluster_file(tmp_path):
+    file = tmp_path / "cluster.toml"
+    output("init", tmp_path, *(f"--region={name}" for name in FIVE))
+    output("cap", tmp_path, "--region=north", "--site=oslo.1", "--tokens-s=5000000")
+    for name in ("Sao_Paulo", "lima"):
+        output("add-region", tmp_path, "--region", name, "--budget-mbit-s=7.5")
+    output("remove-region", tmp_path, "--region=lima")
+    written = tomllib.loads(file.read_text())["region"]
+
+    found = render(f"--set-file=cluster={file}")
+    assert set(found["StatefulSet"]) == {f"run-{name}-0" for name in [*FIVE, "sao-paulo"]}
+    file.write_text(found["ConfigMap"]["run"]["data"]["cluster.toml"])
+    output("credentials", tmp_path)
+    for before, after in zip(written, tomllib.loads(file.read_text())["region"], strict=True):
+        assert all(after[key] == value for key, value in before.items() if "address" not in key)
+
+
+@pytest.mark.parametrize(
+    ("value", "cause"),
+    [
+        ("leastVoters=6", "has 5 voters"),
+        ("regions={lima}", 'no region "lima"'),
+        ("cluster=run/cluster.toml", "use --set-file"),
+    ],
+)
+def test_a_wrong_value_is_named(value, cause):
+    done = helm("template", "run", CHART, "--set", value)
+    assert done.returncode == 1
+    assert cause in done.stderr
+
+
+def test_one_command_line_serves_the_first_start_an_eviction_and_an_empty_volume(tmp_path):
+    def ledger(region):
+        entries = objects("ledger", pods.folder, "--region", region, "--from", 1)
+        return {each["index"]: each["digest"] for each in entries}
+
+    with Pods(tmp_path, FIVE) as pods:
+        north, east, south, west, center = (f"run-{region}-0" for region in FIVE)
+        inside = pods.create(north)["/etc/headwater"]
+        for name in (east, south, west):
+            pods.create(name)
+        eventually(lambda: "but for center" in refusal("begin", inside, "--timeout-s=1"))
+        pods.create(center)
+        eventually(lambda: "headwater begin" in pods.status("north").get("waiting_for", ""))
+        output("begin", inside, "--timeout-s=100")
+        eventually(lambda: all(map(pods.is_ready, pods.names)))
+        pods.site("oslo", "north")
+        pods.advance("north")
+
+        # One pod is pending while another is evicted.
+        for name in (west, east):
+            pods.stop(name)
+        pods.create(east)
+        eventually(lambda: pods.is_ready(east))
+        pods.advance("east")
+
+        pods.stop(east)
+        shutil.rmtree(pods.claim(east))
+        pods.create(east)
+        eventually(lambda: pods.is_ready(east))
+
+        # Too few hubs are left to tell an empty volume what it has promised.
+        before = eventually(lambda: ledger("north"))
+        pods.kill(south, center)
+        shutil.rmtree(pods.claim(south))
+        pods.create(south)
+        assert "has begun already" in refusal("begin", inside, "--timeout-s=100")
+        eventually(lambda: "needs to hear" in pods.status("south").get("waiting_for", ""))
+        assert pods.is_ready(south) is False
+
+        # Three of five were down at once, so one of the rebooted needs an operator's word.
+        for name in (west, center):
+            pods.create(name)
+        eventually(lambda: call("vouch", inside, "--region=west").returncode == 0)
+        eventually(lambda: all(map(pods.is_ready, pods.names)))
+        pods.advance("south")
+        assert before.items() <= eventually(lambda: ledger("south")).items()
+    assert {folder: files_in(folder) for folder in pods.read_only} == pods.read_only
+
+
+@pytest.mark.parametrize(
+    ("regions", "options"),
+    [(FIVE[:1], []), (FIVE[:3], ["--stripes=2", "--spares=1"])],
+    ids=["one machine", "stripes and spares"],
+)
+def test_a_run_of_another_shape_begins(tmp_path, regions, options):
+    with Pods(tmp_path, regions, *options) as pods:
+        for name in reversed(pods.names):
+            if options and name == "run-north-0":
+                eventually(lambda: pods.status("north").get("machine") == 2)
+            pods.create(name)
+        output("begin", pods.folder, "--timeout-s=100")
+        pods.site("oslo", "north")
+        pods.advance("north")
+        eventually(lambda: all(map(pods.is_ready, pods.names)))
