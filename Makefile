@@ -55,14 +55,14 @@ all: dev-packages openssl .venv/tools-installed
 	cmake --build build -j $(JOBS)
 
 # Every suite runs, whichever fails.
-test: all .venv/stacks-installed
+test: all .venv/stacks-installed .venv/s3-installed
 	$(MAKE) --keep-going --old-file all $(if $(SIDE_BY_SIDE),--jobs --output-sync,--jobs 1) \
 	  test-cpp test-python test-torch test-stacks
 
 test-cpp: all
 	ctest --test-dir build -j $(CPP_TESTS) --output-on-failure --no-tests=error
 
-test-python: all
+test-python: all .venv/s3-installed
 	$(PYTHON) $(PYTEST) $(PYTHON_TESTS) tests --ignore tests/python/pytorch --ignore tests/python/stacks
 
 test-torch: all .venv/torch-installed
@@ -149,6 +149,10 @@ openssl:
 
 .venv/torch-installed: .ci/install-torch | .venv/bin/headwater-lab
 	$< $(PYTHON) "$(CURDIR)/.venv/torch"
+	touch $@
+
+.venv/s3-installed: .ci/install-s3-server | .venv/bin/headwater-lab
+	$< "$(CURDIR)/.venv/seaweedfs"
 	touch $@
 
 .venv/stacks-installed: .ci/install-stacks .venv/torch-installed

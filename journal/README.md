@@ -106,6 +106,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [one-history](one-history.md) | Refusing disks, checkpoints and sites of another history |
 | [finite-versions](finite-versions.md) | Why no version is infinite |
 | [history](history.md) | Keeping old versions, and going back to one |
+| [backups](backups.md) | Backing up a live run, starting from a backup, and rewinding |
 
 ## Clients and models
 

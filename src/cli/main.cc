@@ -33,6 +33,7 @@ int Main(int count, char** words) {
   AddMembers(line);
   AddData(line);
   AddExport(line);
+  AddBackup(line);
   AddVerify(line);
   AddRestripe(line);
   return line.Main(count, words);

@@ -121,6 +121,20 @@ void SourceArguments::AddTo(const Command& command) {
   command.Add("--allow-old", &allow_old, "Take what a hub has, also if it is behind or cut off");
 }
 
+Error SourceArguments::Explain(const Error& error) const {
+  if (!version || error.code != ErrorCode::kNotFound) return error;
+  return {error.code, error.message + "; `headwater history` lists the versions that it has"};
+}
+
+Result<std::unique_ptr<HubChannel>> Source::Dial(const ClusterFolder& cluster,
+                                                 Duration timeout) const {
+  const auto tls = cluster.TlsFor(region);
+  HW_TRY(tls);
+  auto addresses = AddressBook::Parse(cluster.SiteAddresses(region));
+  HW_TRY(addresses);
+  return std::make_unique<HubChannel>(*tls, *std::move(addresses), timeout);
+}
+
 Status Source::Admits(const Version& version) const {
   if (version.number >= at_least) return {};
   return Error{ErrorCode::kUnavailable,

@@ -5,6 +5,7 @@
 
 #include "cli/cluster_folder.h"
 #include "cli/commands/commands.h"
+#include "client/reader/hub_channel.h"
 
 namespace headwater {
 
@@ -27,6 +28,8 @@ struct SourceArguments : ReaderArguments {
   bool allow_old = false;
 
   void AddTo(const Command& command);
+  // Adds advice if the hub lacks the version that was named.
+  [[nodiscard]] Error Explain(const Error& error) const;
 };
 
 struct Source {
@@ -35,6 +38,8 @@ struct Source {
 
   // Another of the hub's machines may answer the next question.
   [[nodiscard]] Status Admits(const Version& version) const;
+  [[nodiscard]] Result<std::unique_ptr<HubChannel>> Dial(const ClusterFolder& cluster,
+                                                         Duration timeout) const;
 };
 
 // Unless a region is named, it asks only the one that the folder's credentials are of.

@@ -26,6 +26,7 @@ COMMANDS = [
     "add-region",
     "remove-region",
     "issue",
+    "backup",
     "history",
     "pin",
     "unpin",

@@ -54,6 +54,7 @@ def test_every_example_works(start, tmp_path, monkeypatch):
         "resume",
         "tensorboard",
         "export",
+        "backup",
     ):
         output(*example(command))
     assert "has begun already" in call(*example("begin")).stderr

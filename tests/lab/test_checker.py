@@ -92,6 +92,26 @@ def a_hub_rolls_back(record):
     observer(record).append(versions[-3] | {"t": versions[-1]["t"]})
 
 
+def backup_of_version_0(record, **changes):
+    digest = next(line["digest"] for _, line in record.sightings if line["version"] == 0)
+    act(record, "backup", name="hub:oslo", version=0, **{"digest": digest, "tokens": 0} | changes)
+
+
+@caught_by("backups_hold_their_versions")
+def a_backup_has_other_weights(record):
+    backup_of_version_0(record, digest="0" * 32)
+
+
+@caught_by("backups_hold_their_versions")
+def a_backup_credits_too_much(record):
+    backup_of_version_0(record, tokens=1)
+
+
+@caught_by("backups_hold_their_versions")
+def a_confirmed_backup_is_damaged(record):
+    backup_of_version_0(record, error="part-0 is missing")
+
+
 @caught_by("on_a_majority_of_disks")
 def a_version_is_acknowledged_early(record):
     for disk in only(record.actions, "disk")[:2]:

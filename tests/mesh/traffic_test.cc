@@ -166,6 +166,18 @@ class TrafficTest : public ::testing::Test {
   std::deque<Hub> hubs_;
 };
 
+TEST_F(TrafficTest, WhatABackupSendsComesOutOfTheSameBudget) {
+  constexpr std::uint64_t kPieceBytes = 5000;  // A quarter of the budget.
+  Flood(0);
+  for (int piece = 0; piece < 500; ++piece) {
+    hubs_[0].traffic.Charge(kPieceBytes);
+    hubs_[0].out.Add(now_, kPieceBytes);
+    Run(20ms);
+  }
+  EXPECT_LE(hubs_[0].out.share(), 1);
+  EXPECT_GT(hubs_[0].out.share(), 0.9);
+}
+
 TEST_F(TrafficTest, AnIdleMeshSendsNothing) {
   Run(2s);
   for (int step = 0; step < 500; ++step) {

@@ -32,7 +32,8 @@ def test_a_sites_schedule_goes_back_with_the_run_and_forward_with_the_undo(tmp_p
 
         step_until(lambda: site.version.number >= 3, step)
         output("pin", run.folder, 3)
-        step_until(lambda: site.progress.steps > 400, step)
+        later = site.catch_up() + 400
+        step_until(lambda: site.progress.steps > later, step)
         step_until(lambda: all(receipt.verdict != "pending" for receipt in site.receipts))
         before = site.catch_up()
 
@@ -46,7 +47,7 @@ def test_a_sites_schedule_goes_back_with_the_run_and_forward_with_the_undo(tmp_p
         output("restore", run.folder, undo)
         step_until(lambda: site.progress.rewinds == 2)
         assert is_at(undo)
-        assert site.catch_up() > 400
+        assert site.catch_up() > later
 
 
 def test_a_checkpoint_from_further_on_keeps_its_lead_if_the_run_has_gone_back():

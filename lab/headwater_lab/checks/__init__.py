@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING
 
 from headwater_lab.checks import (
+    backups,
     budget,
     deltas,
     durability,
@@ -48,6 +49,7 @@ CHECKS: tuple[tuple[str, Callable[[Record], Iterator[str]]], ...] = (
     ("P1", durability.one_chain),
     ("P1", durability.never_rolled_back),
     ("P1", durability.on_a_majority_of_disks),
+    ("P1", backups.backups_hold_their_versions),
     ("P2", deltas.judged_once_in_order),
     ("P2", deltas.receipts_hold),
     ("P2", deltas.every_delta_judged),
@@ -98,6 +100,8 @@ def unchecked_in(record: Record) -> list[str]:
         "P9, since no hub listed the samples at the end": (
             record.data or "samples" not in record.scenario.model.options
         ),
+        "the backups, since none was finished": only(record.actions, "backup")
+        or all(event.do != "backup" for event in record.scenario.events),
         "the links as specified, since the emulator fell behind and lost packets": not overflowed,
         "the events at their times, since the lab itself stalled; the machine may be overloaded": (
             not only(record.actions, "stall")

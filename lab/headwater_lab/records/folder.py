@@ -83,6 +83,12 @@ class RunFolder:
     def snapshots(self, region: Region) -> Path:
         return self.scratch / f"snapshots-{region.name}"
 
+    def backups(self, region: Region) -> Path:
+        return self.scratch / f"backups-{region.name}"
+
+    def backup_log(self, region: Region) -> Path:
+        return self.log(f"backup:{region.name}")
+
     def credentials(self, role: str, region: Region) -> Path:
         return self.cluster / "credentials" / f"{role}-{region.name}.pem"
 

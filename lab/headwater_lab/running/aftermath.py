@@ -12,6 +12,7 @@ from headwater_lab.errors import RunError
 from headwater_lab.records.folder import RunFolder
 from headwater_lab.records.lines import append_line, read_lines
 from headwater_lab.records.record import only
+from headwater_lab.running.backups import open_backups
 from headwater_lab.running.process import Argument, Programs, call, flags
 from headwater_lab.running.schedule import Say
 from headwater_lab.scenarios.scenario import Machine, Model, Scenario
@@ -21,6 +22,7 @@ EARLIER_MARKS_BYTES = 64_000_000
 
 def examine(scenario: Scenario, folder: RunFolder, programs: Programs, say: Say) -> None:
     open_disks(scenario.machines, folder, programs)
+    open_backups(scenario, folder, programs)
     snapshots = snapshots_of(scenario, folder)
     if scenario.model.kind == "synthetic":
         _keep_marks(scenario, folder, snapshots)

@@ -103,6 +103,14 @@ class Commands:
         ]
         return self._process(region.observer, [*command, *flags(region=region.name, wait_s=10)])
 
+    def backup(self, region: Region, for_s: float | None) -> Process:
+        """It is killed after `for_s`."""
+        command: list[Argument] = ["timeout", "--signal=KILL", str(for_s)] if for_s else []
+        command += [self.programs["headwater"], "backup", self.folder.cluster]
+        command += [self.folder.backups(region), *flags(region=region.name)]
+        enter = self.places.enter.get(region.observer, ())
+        return Process(command_line(command, enter), self.folder.backup_log(region), {})
+
     def site(self, site: Site) -> Process:
         scenario, model = self.scenario, self.scenario.model
         settings: dict[str, Argument] = {

@@ -43,7 +43,7 @@ class Schedule:
         self._faults.append(fault)
         named = (f"leader ({self.leader().name})" if t == "leader" else t for t in event.targets)
         text = f"{event.do} {shorten(', '.join(named), 100, placeholder=' and more')}"
-        if event.do not in ("rot", "restore"):
+        if event.do not in ("rot", "restore", "backup"):
             text += " for good" if event.for_s is None else f" for {event.for_s:g} s"
         self._say(f"{elapsed_s:5.0f} s  {text}")
         append_line(self._folder.actions, "fault", text=text)
@@ -52,6 +52,9 @@ class Schedule:
                 self._cluster.rot_disk(name, random.Random(f"{self._scenario.seed} {index} {name}"))
         if event.do == "restore" and fault.regions:
             self._cluster.restore(self._scenario.regions[fault.regions[0]], self._watch.newest)
+        if event.do == "backup":
+            for region in fault.regions:
+                self._cluster.back_up(self._scenario.regions[region], event.for_s)
         if event.do in ("wipe", "old_disk"):
             self._cluster.set_states(dict.fromkeys(fault.processes, DOWN))
             for name in fault.processes:

@@ -53,6 +53,20 @@ def draw_disk_scenario(seed: int, stripes: int | None = None) -> Table:
     return source | {"event": sorted(events, key=lambda event: event["at_s"])}
 
 
+def add_backups(source: Table) -> Table:
+    """Backups amid the scenario's faults. Some are killed on their way, and the last has calm."""
+    dice = random.Random(f"backups {source['seed']}")
+    hubs = ["leader", *(f"aggregator:{region['name']}" for region in source["region"])]
+    calm_s = min(FAULTS_UNTIL_S + LONGEST_FAULT_S, source["duration_s"] - 1)
+    events = [{"at_s": calm_s, "do": "backup", "target": ["leader"]}]
+    for _ in range(dice.randint(3, 6)):
+        event = _timed(dice, "backup") | {"target": [dice.choice(hubs)]}
+        if dice.random() < 0.5:
+            del event["for_s"]
+        events.append(event)
+    return source | {"event": sorted(source["event"] + events, key=lambda event: event["at_s"])}
+
+
 def _add_machines(dice: random.Random, source: Table, stripes: int) -> None:
     source["hub"] |= {"stripes": stripes, "takeover_s": dice.choice([2.0, 4.0])}
     source["model"]["values"] *= stripes

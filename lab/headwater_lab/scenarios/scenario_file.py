@@ -71,6 +71,7 @@ EVENT_KEYS = {
     "old_disk": ("age_s",),
     "rot": (),
     "restore": (),
+    "backup": (),
     "partition": ("one_way",),
     "cut": ("one_way",),
     "link": ("mbit_s", "loss_percent", "detour_ms"),

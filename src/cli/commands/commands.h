@@ -28,6 +28,7 @@ void AddTensorBoard(CommandLine& line);
 void AddMembers(CommandLine& line);
 void AddData(CommandLine& line);
 void AddExport(CommandLine& line);
+void AddBackup(CommandLine& line);
 void AddVerify(CommandLine& line);
 void AddRestripe(CommandLine& line);
 
@@ -64,6 +65,9 @@ struct InitArguments {
   std::uint32_t spares = 0;
   bool describes_cluster = false;  // Whether any of the six above was given.
   std::string weights;
+  std::string backup;
+  bool has_backup = false;
+  std::string credentials_from;
 
   void AddTo(const Command& command);
 };

@@ -298,6 +298,38 @@ void RefuseRemovedRegions(const ClusterConfig& config, const TlsContext& tls,
   }
 }
 
+Status CheckMayTakeCredentials(const ClusterFolder& cluster, const ClusterFolder& earlier) {
+  if (cluster.config.run != earlier.config.run) {
+    return Error{
+        ErrorCode::kInvalid,
+        fmt::format("the credentials in {} are for a run named {:?}, not {:?}; leave out --run",
+                    earlier.dir.string(), earlier.config.run, cluster.config.run)};
+  }
+  const auto authority = Authority::Open(earlier);
+  HW_TRY(authority);
+  const auto own = ReadIfAny(cluster.authority());
+  HW_TRY(own);
+  if (*own ? *own == authority->pem : cluster.CredentialFiles().empty()) return {};
+  return Error{ErrorCode::kRefused,
+               fmt::format("{} has other credentials already; start the new run in another folder",
+                           cluster.dir.string())};
+}
+
+Status TakeCredentials(const ClusterFolder& cluster, const ClusterFolder& earlier) {
+  std::vector<Path> files = earlier.CredentialFiles();
+  files.insert(files.begin(), {RevokedFile(earlier), earlier.authority()});
+  for (const Path& file : files) {
+    const Path copy = cluster.dir / file.lexically_relative(earlier.dir);
+    const auto text = ReadIfAny(file);
+    HW_TRY(text);
+    if (!*text || Exists(copy)) continue;
+    HW_TRY(MakeFolders(FileSystem::Real(), copy.parent_path()));
+    HW_TRY(PublishFile(copy, Readers::kOwner, AsBytes(**text)));
+  }
+  fmt::print("kept the credentials of {}\n", earlier.dir.string());
+  return {};
+}
+
 Status MakeMissingCredentials(const ClusterFolder& cluster) {
   std::vector<Identity> missing;
   for (const RegionConfig& region : cluster.config.regions) {

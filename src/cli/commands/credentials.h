@@ -14,4 +14,9 @@ void RefuseRemovedRegions(const ClusterConfig& config, const TlsContext& tls,
 // Whether anyone but its owner may read the file.
 bool IsExposed(const Path& file);
 
+// For a run that goes on from a backup. It takes the authority, the revocations and all
+// credentials.
+Status CheckMayTakeCredentials(const ClusterFolder& cluster, const ClusterFolder& earlier);
+Status TakeCredentials(const ClusterFolder& cluster, const ClusterFolder& earlier);
+
 }  // namespace headwater

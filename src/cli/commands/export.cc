@@ -33,16 +33,14 @@ Result<FrozenTensors> FindFrozen(const ClusterFolder& cluster, const Model& mode
   return FrozenTensors::From(file, model.tensors);
 }
 
-Result<std::vector<TensorSpec>> AskLateConstants(const ClusterFolder& cluster, RegionId region,
+Result<std::vector<TensorSpec>> AskLateConstants(const ClusterFolder& cluster, const Source& source,
                                                  Duration timeout) {
-  const auto tls = cluster.TlsFor(region);
-  HW_TRY(tls);
-  auto addresses = AddressBook::Parse(cluster.SiteAddresses(region));
-  HW_TRY(addresses);
-  HubChannel hub(*tls, *std::move(addresses), timeout);
+  const auto hub = source.Dial(cluster, timeout);
+  HW_TRY(hub);
   proto::Question question;
   question.mutable_find()->set_late_constants(true);
-  const auto answer = Persist(timeout, [&] { return hub.Ask(question, proto::Answer::kFindings); });
+  const auto answer =
+      Persist(timeout, [&] { return (*hub)->Ask(question, proto::Answer::kFindings); });
   HW_TRY(answer);
   return FromProto(answer->findings().late_constants());
 }
@@ -71,7 +69,7 @@ Status RunExport(const Arguments& arguments) {
   HW_TRY(dtype);
   const auto source = FindSource(*cluster, arguments);
   HW_TRY(source);
-  const auto late = AskLateConstants(*cluster, source->region, FromSeconds(arguments.timeout_s));
+  const auto late = AskLateConstants(*cluster, *source, FromSeconds(arguments.timeout_s));
   HW_TRY(late);
   const auto reader = cluster->Connect(source->region, arguments.timeout_s);
   HW_TRY(reader);
@@ -86,11 +84,7 @@ Status RunExport(const Arguments& arguments) {
   };
   const auto model = Persist(FromSeconds(arguments.timeout_s),
                              [&] { return StreamModel(**reader, arguments.version, write); });
-  if (arguments.version && !model.ok() && model.error().code == ErrorCode::kNotFound) {
-    return Error{ErrorCode::kNotFound,
-                 model.error().message + "; `headwater history` lists the versions that it has"};
-  }
-  HW_TRY(model);
+  if (!model.ok()) return arguments.Explain(model.error());
   fmt::print("wrote version {} ({}) to {}\n", model->version.number, model->version.digest.Hex(),
              arguments.out);
   options.frozen.WarnOfMissing(model->tensors,

@@ -3,6 +3,7 @@
 
 #include "base/digest.h"
 #include "base/try.h"
+#include "cli/backups/first_backup.h"
 #include "cli/cluster_folder.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/credentials.h"
@@ -92,10 +93,11 @@ Result<ClusterFolder> Plan(const InitArguments& arguments, const std::string& te
 // `text` is the cluster file's, or empty if that is on the disk. It comes back with the digest.
 Result<std::string> KeepFirstWeights(const ClusterFolder& cluster, const Path& from,
                                      const std::string& text) {
-  if (cluster.AnyFormatted()) {
-    return Error{ErrorCode::kRefused,
-                 "--from comes too late, as this run has been formatted; "
-                 "start a new run in another folder"};
+  if (cluster.AnyFormatted() || !cluster.config.backup.empty()) {
+    return Error{
+        ErrorCode::kRefused,
+        fmt::format("--from comes too late, as this run {}; start a new run in another folder",
+                    cluster.AnyFormatted() ? "has been formatted" : "starts from a backup")};
   }
   const Result<FirstModel> model = FirstModel::Open(from);
   HW_TRY(model);
@@ -116,9 +118,62 @@ Result<std::string> KeepFirstWeights(const ClusterFolder& cluster, const Path& f
   return WithTopKey(*before, "first_weights", fmt::format("{:?}", digest->Hex()));
 }
 
+// Their credentials would otherwise be good again.
+Result<std::string> WithRemovedRegionsOf(const ClusterConfig& earlier, const ClusterConfig& config,
+                                         Result<std::string> text) {
+  auto id = static_cast<RegionId>(config.regions.size());
+  for (const RegionConfig& region : earlier.regions) {
+    const auto same = std::ranges::find(config.regions, region.name, &RegionConfig::name);
+    if (!region.removed || (same != config.regions.end() && same->removed)) continue;
+    if (same != config.regions.end()) {
+      return Error{ErrorCode::kInvalid,
+                   fmt::format("region {:?} was removed from the earlier run, and its credentials "
+                               "must stay void; give this one another name",
+                               region.name)};
+    }
+    std::map<std::string, int> ports;
+    const auto table =
+        RegionText({config.stripes, 0, region.budget_mbit_s, kDefaultBasePort, /*added=*/true},
+                   region.name, ports);
+    HW_TRY(table);
+    text = WithRegionAdded(*text, *table);
+    HW_TRY(text);
+    text = WithRegionKey(*text, id++, "removed", "true");
+  }
+  return text;
+}
+
+Status InitFromBackup(InitArguments arguments) {
+  std::optional<ClusterFolder> earlier;
+  if (!arguments.credentials_from.empty()) {
+    auto loaded = ClusterFolder::Load(arguments.credentials_from);
+    HW_TRY(loaded);
+    if (arguments.run.empty()) arguments.run = loaded->config.run;
+    earlier = *std::move(loaded);
+  }
+  Result<std::string> text = ClusterText(arguments);
+  HW_TRY(text);
+  const auto cluster = Plan(arguments, *text);
+  HW_TRY(cluster);
+  if (text->empty()) text = ReadClusterText(cluster->dir / kClusterFile);
+  HW_TRY(text);
+  if (earlier) {
+    HW_TRY(CheckMayTakeCredentials(*cluster, *earlier));
+    text = WithRemovedRegionsOf(earlier->config, cluster->config, *text);
+    HW_TRY(text);
+    HW_TRY(ParseClusterConfig(*text, "the cluster file, with the earlier run's removed regions"));
+  }
+  text = KeepFirstBackup(*cluster, arguments.backup, *text);
+  HW_TRY(text);
+  if (earlier) HW_TRY(TakeCredentials(*cluster, *earlier));
+  HW_TRY(WriteNew(cluster->dir / kClusterFile, text, Readers::kAnyone));
+  return MakeMissingCredentials(*cluster);
+}
+
 }  // namespace
 
 Status RunInit(const InitArguments& arguments) {
+  if (arguments.has_backup) return InitFromBackup(arguments);
   Result<std::string> text = ClusterText(arguments);
   HW_TRY(text);
   const auto cluster = Plan(arguments, *text);
@@ -149,10 +204,24 @@ void InitArguments::AddTo(const Command& command) {
   add("--spares", &spares, "Machines in each region that stand by")
       .Between(0, kMaxSpares)
       .ShowDefault();
+  const Option from =
+      command
+          .Add(
+              "--from", &weights,
+              "Start from a safetensors file, an index of shards, or a folder of `save_pretrained`")
+          .ShowAs("PATH");
+  const Option from_backup =
+      command
+          .Add("--from-backup", &backup,
+               "Go on from a backup, or from the newest in a TARGET of `headwater backup`")
+          .ShowAs("PATH")
+          .Notes(has_backup)
+          .Excludes(from);
   command
-      .Add("--from", &weights,
-           "Start from a safetensors file, an index of shards, or a folder of `save_pretrained`")
-      .ShowAs("PATH");
+      .Add("--credentials-from", &credentials_from,
+           "Keep the name and the credentials of the earlier run in this folder")
+      .ShowAs("DIR")
+      .Needs(from_backup);
 }
 
 void AddInit(CommandLine& line) {

@@ -11,6 +11,7 @@
 
 #include "base/digest.h"
 #include "base/try.h"
+#include "cli/backups/first_backup.h"
 #include "cli/cluster_folder.h"
 #include "cli/commands/commands.h"
 #include "cli/disks/kept_text.h"
@@ -95,7 +96,7 @@ using SharedFirstModel = std::shared_ptr<const FirstModel>;
 
 Result<SharedFirstModel> FindFirstModel(const ClusterFolder& cluster) {
   const Path file = cluster.dir / kFirstWeightsFile;
-  if (!Exists(file)) return SharedFirstModel();
+  if (!Exists(file) || !cluster.config.backup.empty()) return SharedFirstModel();
   if (cluster.config.first_weights.empty()) {
     spdlog::warn("{} is not used, as the cluster file has no first_weights", file.string());
     return SharedFirstModel();
@@ -186,7 +187,8 @@ Result<HubOptions> OptionsFor(const MachineArguments& arguments) {
       .data_dir = data,
       .runtime_dir = *runtime,
       .restarts = std::max<std::uint64_t>(*formats, 1) - 1,
-      .first_weights = WeightsOf(*first_model, cluster->config),
+      .first_weights = cluster->config.backup.empty() ? WeightsOf(*first_model, cluster->config)
+                                                      : FindFirstBackup(*cluster),
       .fits = std::bind_front(MayBegin, *first_model, cluster->config)};
 }
 

@@ -80,7 +80,7 @@ Status HubChannel::Exchange(const proto::Question& question, Answer& answer) {
   return Error{ErrorCode::kUnavailable, fmt::format("{} isn't the hub's head", address_)};
 }
 
-Status HubChannel::Pull(const proto::Question& question, ModelBuilder::Part& part) {
+Status HubChannel::Pull(const proto::Question& question, ValueTaker& part) {
   HW_TRY(Ask(question, Answer::kValues));
   for (Answer frame;;) {
     if (body_.empty() || body_.size() % sizeof(float) != 0 ||

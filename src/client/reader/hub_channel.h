@@ -20,7 +20,7 @@ class HubChannel {
   Status Connect();
   Result<proto::Answer> Ask(const proto::Question& question, proto::Answer::KindCase expected);
   // Asks for the values that `part` lacks, and takes them.
-  Status Pull(const proto::Question& question, ModelBuilder::Part& part);
+  Status Pull(const proto::Question& question, ValueTaker& part);
 
   // Closes the connection, as the hub has sent `what`.
   Error Broken(std::string_view what);

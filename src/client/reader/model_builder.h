@@ -10,16 +10,24 @@
 
 namespace headwater {
 
+// Takes one stripe's values in order. Each stripe may have a thread of its own.
+class ValueTaker {
+ public:
+  virtual ~ValueTaker() = default;
+
+  [[nodiscard]] virtual std::uint64_t values_left() const = 0;
+  // Requires whole values, and no more than are left.
+  virtual Status Add(ByteView values) = 0;
+};
+
 class ModelBuilder {
  public:
-  // Takes one stripe's values in order. Each stripe may have a thread of its own.
-  class Part {
+  class Part final : public ValueTaker {
    public:
     Part(ModelBuilder& builder, StripeId stripe, std::uint32_t stripes);
 
-    [[nodiscard]] std::uint64_t values_left() const { return left_.count; }
-    // Requires whole values, and no more than are left.
-    Status Add(ByteView values);
+    [[nodiscard]] std::uint64_t values_left() const override { return left_.count; }
+    Status Add(ByteView values) override;
 
    private:
     ModelBuilder& builder_;

@@ -68,9 +68,12 @@ class HubVersion final : public HeldVersion {
     return layout_.tensors();
   }
 
+  [[nodiscard]] StripedRead Stripes() const {
+    return {source_.tls, source_.stripes, source_.timeout + ReplayTime(layout_), source_.timeout};
+  }
+
   [[nodiscard]] Result<Model> Read(const Sink& sink) const override {
-    StripedRead read(source_.tls, source_.stripes, source_.timeout + ReplayTime(layout_),
-                     source_.timeout);
+    StripedRead read = Stripes();
     ModelBuilder builder(layout_, All(tensors()), sink);
     HW_TRY(read.Pull(version_.number, builder));
     if (version_.digest != Digest() && builder.digest() != version_.digest) {
@@ -324,6 +327,10 @@ class HubReader final : public Reader {
 };
 
 }  // namespace
+
+StripedRead StripesOf(const HeldVersion& version) {
+  return dynamic_cast<const HubVersion&>(version).Stripes();
+}
 
 // A failure of `use` itself says nothing about the hub, whatever its code.
 Result<Model> StreamModel(Reader& reader, std::optional<std::uint64_t> number, const Use& use) {

@@ -35,17 +35,23 @@ Status StripedRead::Pull(std::uint64_t version, ModelBuilder& builder) {
   return {};
 }
 
-// A transfer that is cut goes on from where it was, for as long as each try gets further.
 Status StripedRead::PullPart(StripeId stripe, std::uint64_t version, ModelBuilder& builder) {
-  ModelBuilder::Part part(builder, stripe, static_cast<std::uint32_t>(channels_.size()));
+  ModelBuilder::Part part(builder, stripe, stripes());
+  proto::Question::Pull pull;
+  pull.set_stripe(stripe);
+  pull.set_version(version);
+  return PullStripe(pull, part);
+}
+
+// A transfer that is cut goes on from where it was, for as long as each try gets further.
+Status StripedRead::PullStripe(const proto::Question::Pull& pull, ValueTaker& part) {
   const std::uint64_t values = part.values_left();
   for (Instant moved_at = Clock::now();;) {
     const std::uint64_t left = part.values_left();
     proto::Question question;
-    question.mutable_pull()->set_stripe(stripe);
-    question.mutable_pull()->set_version(version);
+    *question.mutable_pull() = pull;
     question.mutable_pull()->set_skip(values - left);
-    Status status = channels_[stripe].Pull(question, part);
+    Status status = channels_[pull.stripe()].Pull(question, part);
     if (status.ok() || status.error().code != ErrorCode::kUnavailable) return status;
     if (part.values_left() < left) {
       moved_at = Clock::now();

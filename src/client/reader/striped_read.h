@@ -16,6 +16,11 @@ class StripedRead {
 
   // Fails with kNotFound if a stripe no longer holds the version. It may then be called again.
   Status Pull(std::uint64_t version, ModelBuilder& builder);
+  // The same for one stripe. Each may have a thread of its own.
+  Status PullStripe(const proto::Question::Pull& pull, ValueTaker& part);
+  [[nodiscard]] std::uint32_t stripes() const {
+    return static_cast<std::uint32_t>(channels_.size());
+  }
 
  private:
   Status PullPart(StripeId stripe, std::uint64_t version, ModelBuilder& builder);
@@ -23,5 +28,8 @@ class StripedRead {
   std::deque<HubChannel> channels_;
   Duration patience_;
 };
+
+// New connections to the stripes that hold it. `version` must come from a Reader.
+StripedRead StripesOf(const HeldVersion& version);
 
 }  // namespace headwater

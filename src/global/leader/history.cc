@@ -147,6 +147,8 @@ void Historian::GrantPins(KeptVersions& kept) const {
 
 void Historian::PinMilestone(const proto::Manifest& manifest, KeptVersions& kept) const {
   if (!config_.keep_every_tokens || CountMilestones(kept) >= kMaxMilestones) return;
+  // Their tokens may jump, but neither has a checkpoint of its own to keep.
+  if (manifest.has_legacy() || manifest.has_restore()) return;
   const std::uint64_t every = *config_.keep_every_tokens;
   const Progress before = ledger_.progress();
   if (After(before, manifest).tokens / every <= before.tokens / every) return;

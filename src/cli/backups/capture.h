@@ -1,0 +1,23 @@
+// Takes a backup from a running hub.
+#pragma once
+
+#include "cli/backups/backup.h"
+#include "cli/cluster_folder.h"
+#include "cli/statement.h"
+#include "client/reader/hub_channel.h"
+
+namespace headwater {
+
+// The digest of the ledger's first entry, which tells runs apart.
+Result<Digest> AskHistory(HubChannel& hub);
+
+// What a new run takes over from that version, but for the version's digest. `books` has read the
+// same run's ledger or nothing, and is brought up to the version.
+Result<proto::Manifest> AskStart(HubChannel& hub, const ClusterConfig& config,
+                                 const HeldVersion& version, Statement& books);
+
+// Writes the parts side by side, and then the record.
+Result<Backup> WriteBackup(const HeldVersion& version, bool on_budget, proto::Manifest start,
+                           const ClusterFolder& cluster, Shelf& shelf, const Path& folder);
+
+}  // namespace headwater

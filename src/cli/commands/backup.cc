@@ -1,0 +1,177 @@
+// `headwater backup`.
+#include <fmt/format.h>
+
+#include <charconv>
+#include <cmath>
+#include <csignal>
+
+#include "base/convert.h"
+#include "base/try.h"
+#include "cli/backups/capture.h"
+#include "cli/backups/series.h"
+#include "cli/commands/commands.h"
+#include "cli/source_finder.h"
+
+namespace headwater {
+namespace {
+
+constexpr Duration kAgainAfterFailure = std::chrono::seconds(30);
+// A bucket has no locks, so a backup that is younger than this may be another process's at work.
+constexpr std::chrono::hours kLongestBackup{24};
+
+struct Arguments : SourceArguments {
+  std::string target;
+  std::string every;
+  bool repeats = false;
+  std::optional<std::uint32_t> keep;
+  bool local = false;
+};
+
+Result<Duration> PeriodOf(std::string_view text) {
+  const std::map<std::string_view, std::uint64_t> units{
+      {"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86'400}};
+  std::uint32_t count = 0;
+  const char* end = std::from_chars(text.data(), text.data() + text.size(), count).ptr;
+  const auto unit = units.find(text.substr(end - text.data()));
+  if (unit != units.end() && count > 0 && count * unit->second <= 365 * units.at("d"))
+    return Duration(std::chrono::seconds(count * unit->second));
+  return Error{ErrorCode::kInvalid,
+               fmt::format("--every {:?} must be a whole number and a unit, from 1s to 365d, as in "
+                           "30m or 1h",
+                           text)};
+}
+
+// Makes one backup after another.
+class Archivist {
+ public:
+  explicit Archivist(const Arguments& arguments)
+      : arguments_(arguments), timeout_(FromSeconds(arguments.timeout_s)) {}
+
+  Status BackUp() {
+    // The cluster file and the credential may have been replaced since the last one.
+    const auto cluster = ClusterFolder::Load(arguments_.dir, arguments_.credential);
+    HW_TRY(cluster);
+    const auto shelf = Shelf::Open(arguments_.target);
+    HW_TRY(shelf);
+    const auto source = FindSource(*cluster, arguments_);
+    HW_TRY(source);
+    auto taken = Persist(timeout_, [&] { return Take(*cluster, *source); });
+    HW_TRY(taken);
+    if (taken->version->version() == newest_) return {};
+    return Write(*cluster, *std::move(taken), **shelf);
+  }
+
+  [[nodiscard]] bool has_made_one() const { return newest_.has_value(); }
+
+ private:
+  struct Taken {
+    std::unique_ptr<HeldVersion> version;
+    proto::Manifest start;
+  };
+
+  Result<Taken> Take(const ClusterFolder& cluster, const Source& source) {
+    const auto reader = cluster.Connect(source.region, arguments_.timeout_s);
+    HW_TRY(reader);
+    auto version = (*reader)->Hold(arguments_.version);
+    if (!version.ok()) return arguments_.Explain(version.error());
+    HW_TRY(source.Admits((*version)->version()));
+    const auto hub = source.Dial(cluster, timeout_);
+    HW_TRY(hub);
+    const Result<Digest> history = AskHistory(**hub);
+    HW_TRY(history);
+    if (std::exchange(history_, *history) != *history) books_ = Statement();
+    auto start = AskStart(**hub, cluster.config, **version, books_);
+    HW_TRY(start);
+    return Taken{*std::move(version), *std::move(start)};
+  }
+
+  Status Write(const ClusterFolder& cluster, Taken taken, Shelf& shelf) {
+    const Instant began = Clock::now();
+    const Result<bool> alone = shelf.Claim();
+    HW_TRY(alone);
+    const Result<Series> before = Series::List(shelf);
+    HW_TRY(before);
+    HW_TRY(before->CheckIsOf(history_));
+    Warn(before->Sweep(*alone ? WallNow() : WallNow() - kLongestBackup));
+
+    const std::string folder = BackupFolderName(taken.version->version().number, WallNow());
+    const Result<Backup> backup = WriteBackup(*taken.version, !arguments_.local,
+                                              std::move(taken.start), cluster, shelf, folder);
+    taken.version.reset();
+    const Result<Series> after = Series::List(shelf);
+    if (!backup.ok() && after.ok()) Warn(after->Remove(folder));
+    HW_TRY(backup);
+    HW_TRY(after);
+    HW_TRY(after->CheckIsWhole(folder));
+    newest_ = FromProto(backup->legacy().version());
+    fmt::print("wrote version {} ({}) to {}: step {}, {:.1f} MB in {:.1f} s\n", newest_->number,
+               newest_->digest.Hex(), shelf.PathOf(folder),
+               std::llround(backup->legacy().progress().steps()),
+               static_cast<double>(BackupBytes(backup->layout.values())) / 1e6,
+               ToSeconds(Clock::now() - began));
+    if (!arguments_.keep) return {};
+    const auto removed = after->Thin(history_, *arguments_.keep, folder);
+    HW_TRY(removed);
+    for (const std::string& path : *removed) fmt::print("deleted {}\n", path);
+    return {};
+  }
+
+  // A key that may not delete still makes backups.
+  static void Warn(const Status& tidied) {
+    if (!tidied.ok()) fmt::print(stderr, "warning: {}\n", tidied.error().message);
+  }
+
+  const Arguments& arguments_;
+  Duration timeout_;
+  Digest history_;
+  Statement books_;  // Kept, so that only the first backup reads the whole ledger.
+  std::optional<Version> newest_;
+};
+
+Status RunBackup(const Arguments& arguments) {
+  std::signal(SIGXFSZ, SIG_IGN);
+  Archivist archivist(arguments);
+  if (!arguments.repeats) return archivist.BackUp();
+  const Result<Duration> period = PeriodOf(arguments.every);
+  HW_TRY(period);
+  if (arguments.version)
+    return Error{ErrorCode::kInvalid, "--every takes the newest version, so leave out --version"};
+  for (;;) {
+    const Instant began = Clock::now();
+    Status status = archivist.BackUp();
+    if (status.ok()) {
+      std::this_thread::sleep_until(began + *period);
+      continue;
+    }
+    // A mistake shows at once. A run that is down or has yet to begin is no mistake.
+    const ErrorCode code = status.error().code;
+    if (!archivist.has_made_one() && code != ErrorCode::kUnavailable &&
+        (code != ErrorCode::kNotFound || !Exists(Path(arguments.dir) / kClusterFile))) {
+      return status;
+    }
+    const Duration pause = std::min(*period, kAgainAfterFailure);
+    fmt::print(stderr, "warning: the backup failed, and is tried again in {:.0f} s: {}\n",
+               ToSeconds(pause), status.error().message);
+    std::this_thread::sleep_for(pause);
+  }
+}
+
+}  // namespace
+
+void AddBackup(CommandLine& line) {
+  auto [command, arguments] =
+      line.Add("backup", RunBackup, "Save all that a new run needs to go on from a version",
+               "my-run backups");
+  arguments.AddTo(command);
+  command.Add("TARGET", &arguments.target, "A folder, or s3://BUCKET/PATH").Required();
+  command.Add("--every", &arguments.every, "Go on making backups this far apart, as in 30m or 1h")
+      .ShowAs("TIME")
+      .Notes(arguments.repeats);
+  command.Add("--keep", &arguments.keep, "Delete all but the newest N. The default deletes none")
+      .Between(1, 1e6)
+      .ShowAs("N");
+  command.Add("--local", &arguments.local,
+              "This machine and TARGET are in the hub's region, so no WAN budget applies");
+}
+
+}  // namespace headwater

@@ -1,0 +1,45 @@
+"""Makes a backup in this release's format, for test_backup_files.py. Run it once for a format:
+
+    .venv/bin/python tests/cli/stored/make_backup.py backup-4
+
+It prints what the run itself says of that version, for the test to expect.
+"""
+
+import itertools
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+sys.path[:0] = [str(HERE.parents[1] / "python"), str(HERE.parents[2] / "python")]
+
+import numpy as np  # noqa: E402
+from backups import ShapedRun, back_up, digest_of_export  # noqa: E402
+from command import objects  # noqa: E402
+from headwater import ArraySite, Data  # noqa: E402
+
+
+def main(name):
+    random = np.random.default_rng(4)
+    model = {"dense": np.zeros((32, 64), np.float32), "statistic": np.zeros(3, np.float32)}
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        ShapedRun(Path(folder) / "run", "beat = 0.1", "--run=stored", stripes=2) as run,
+    ):
+        site = run.join(ArraySite, model, buffers=["statistic"], name="oslo")
+        # So many steps that the closing version keeps the momentum.
+        for batch in itertools.islice(site.batches(Data("rows", 5000), 4), 1000):
+            model["dense"] += 1e-2 * random.standard_normal((32, 64), np.float32)
+            model["statistic"][:] = random.random(3)
+            site.step(len(batch))
+            time.sleep(0.003)
+        site.leave()
+        shutil.copytree(back_up(run.folder, Path(folder) / "backups").place, HERE / name)
+        print(digest_of_export(run.folder), site.progress)
+        print(objects("members", run.folder), objects("data", run.folder))
+
+
+if __name__ == "__main__":
+    main(sys.argv[1])

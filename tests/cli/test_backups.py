@@ -1,0 +1,127 @@
+"""`headwater backup` on a run that goes on."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from backups import STORED, back_up, digest_of_export, saved_in
+from command import BIN, eventually, objects, output, refusal
+from hubs import Hubs, SharingHubs
+
+
+@pytest.fixture
+def hubs(tmp_path):
+    with SharingHubs(tmp_path / "first", "beat = 0.2", stripes=2, regions=["north"]) as started:
+        started.begin("north")
+        yield started
+
+
+def test_a_run_of_another_shape_gets_the_same_values_though_one_hub_alone_has_them(hubs, tmp_path):
+    saved = back_up(hubs.folder, tmp_path / "backups")
+    hubs.kill(*hubs.processes)
+    options = ("--from-backup", tmp_path / "backups")
+    with Hubs(tmp_path / "second", "beat = 0.2", options=options) as second:
+        for region in ("north", "east"):
+            shutil.copytree(second.folder / "first-backup", second.home(region) / "first-backup")
+        damaged = second.home("east") / "first-backup/part-1"
+        damaged.write_bytes(damaged.read_bytes()[::-1])
+        second.serve_all("east", "west")
+        second.logs("east", "part-1 is damaged")
+        second.site("early", "west")
+        second.logs("west", 'site "early" waits')
+        eventually(lambda: "first-backup" in second.status("west").get("waiting_for", ""))
+        second.kill("early")
+
+        second.serve("north")
+        for region in ("east", "west"):
+            eventually(lambda region=region: second.status(region).get("version") == 0)
+            again = back_up(second.folder, tmp_path / region, "--region", region)
+            assert (again.version, again.digest, again.values) == (0, saved.digest, saved.values)
+        second.site("lima", "west")
+        second.advance("north")
+        assert {each["site"] for each in objects("members", second.folder)} == {"oslo", "lima"}
+        second.kill(*second.processes)
+        assert objects("verify", second.home("west") / "data/west")[0]["ok"]
+
+
+def test_a_backup_that_is_cut_off_or_finds_no_room_leaves_the_last_one_whole(hubs, tmp_path):
+    target = tmp_path / "backups"
+    first = back_up(hubs.folder, target)
+    values = first.values
+    command = (BIN / "headwater", "backup", hubs.folder, target, "--keep=1", "--timeout-s=60")
+    assert hubs.start("full", "prlimit", "--fsize=10000", *command).wait(120) == 1
+    assert "File too large" in hubs.log("full")
+    assert [*target.iterdir()] == [Path(first.place)]
+
+    output("budget", hubs.folder, "--region=north", "--mbit-s=0.01")  # A backup takes minutes.
+    for machine in hubs.machines("north"):
+        hubs.logs(machine, "has a budget of 0.01")
+    hubs.start("slow", *command)
+    eventually(lambda: len([*target.iterdir()]) == 2)
+    assert "another process is writing" in refusal(*command[1:])
+    hubs.kill("slow")
+    said = output("init", tmp_path / "second", "--region=a", "--from-backup", target)
+    assert first.place in said
+    assert first.values == values
+
+    last = back_up(hubs.folder, target, "--local")
+    assert {*target.iterdir()} == {Path(first.place), Path(last.place)}
+
+
+def test_backups_go_on_through_a_restart_and_only_the_newest_are_kept(hubs, tmp_path):
+    target = tmp_path / "backups"
+    (target / "version-notes").mkdir(parents=True)
+    (target / "version-notes/mine.txt").touch()
+    options = ("--every=1s", "--keep=2", "--timeout-s=2")
+    hubs.start("backup", BIN / "headwater", "backup", hubs.folder, target, *options)
+    hubs.logs("backup", "deleted")
+    hubs.kill("north@1")
+    hubs.logs("backup", "is tried again in 1 s")
+    before = len(saved_in(hubs.log("backup")))
+    hubs.serve("north", 1)
+    eventually(lambda: len(saved_in(hubs.log("backup"))) > before)
+    hubs.kill("backup")
+
+    output("drain", hubs.folder)
+    last = back_up(hubs.folder, target, "--keep=2")
+    assert last.digest == digest_of_export(hubs.folder)
+    assert len([*target.glob("*/backup.hw")]) == 2
+    assert Path(last.place).exists()
+    assert (target / "version-notes/mine.txt").exists()
+
+
+def test_a_bad_call_is_refused_and_changes_nothing(hubs, tmp_path):
+    target = tmp_path / "backups"
+    foreign = shutil.copytree(STORED, target / "version-1-20270101T000000.000Z")
+
+    def refused(*words):
+        return refusal("backup", hubs.folder, *words, "--timeout-s=60")
+
+    assert 'another run, named "stored"' in refused(target, "--keep=1")
+    assert 'another run, named "stored"' in refused(target, "--every=1h")
+    assert "is itself a backup" in refused(foreign)
+    assert "is not a folder" in refused(foreign / "part-0")
+    assert "has no version 1000000 yet" in refused(target, "--version=1000000")
+    assert "leave out --version" in refused(target, "--version=1", "--every=1h")
+    for period in ("", "0s", "10", "1.5h", "-1h", "1y", "400d"):
+        assert "a whole number and a unit" in refused(target, "--every", period)
+    assert [*target.iterdir()] == [foreign]
+
+
+def test_kept_credentials_admit_the_members_but_no_revoked_one_and_no_old_disk(hubs, tmp_path):
+    gone = hubs.issue("gone", "north")
+    output("revoke", hubs.folder, "--region=north", "--site=gone")
+    back_up(hubs.folder, tmp_path / "backups")
+    output("add-region", hubs.folder, "--region=left", "--budget-mbit-s=1000")
+    output("remove-region", hubs.folder, "--region=left")
+    hubs.kill(*hubs.processes)
+    options = ("--from-backup", tmp_path / "backups", "--credentials-from", hubs.folder)
+    with SharingHubs(tmp_path / "second", "beat = 0.2", 2, 0, options, ["north"]) as second:
+        old_disk = ("--data", hubs.folder / "data/north", "--runtime", tmp_path / "runtime")
+        assert "is from another run" in refusal("serve", second.folder, "--region=north", *old_disk)
+        second.serve_all()
+        second.site("oslo", "north", hubs.root / "oslo.pem")
+        second.advance("north")
+        removed = hubs.folder / "credentials/hub-left.pem"
+        for credential, cause in [(gone, "revoked"), (removed, "removed")]:
+            assert cause in refusal("history", second.folder, "--credentials", credential)

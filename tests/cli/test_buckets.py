@@ -1,0 +1,103 @@
+"""Backups in S3-compatible storage, against a real server on loopback."""
+
+import json
+import subprocess
+
+import pytest
+from backups import back_up
+from command import BIN, eventually, output, refusal
+from headwater_lab.running.ports import reserve_ports
+from hubs import SharingHubs
+
+WEED = BIN.parents[1] / ".venv/seaweedfs/bin/weed"
+KEY, SECRET = "tester", "the-secret-of-a-test"
+
+
+def rclone(endpoint, *words):
+    options = [f"--s3-endpoint={endpoint}", f"--s3-access-key-id={KEY}", "--s3-provider=Other"]
+    options += [f"--s3-secret-access-key={SECRET}", "--config=/dev/null", "--low-level-retries=1"]
+    command = ["rclone", *options, *words]
+    return subprocess.run(command, input=b"x", capture_output=True, timeout=120, check=False)
+
+
+@pytest.fixture
+def hubs(tmp_path):
+    with SharingHubs(tmp_path / "run", "beat = 0.3", stripes=2, regions=["north"]) as made:
+        yield made
+
+
+@pytest.fixture
+def endpoint(hubs, tmp_path, monkeypatch):
+    """Of a server with the bucket `pail`."""
+    if not WEED.exists():
+        pytest.skip("SeaweedFS isn't installed, which takes micromamba")
+    servers = ("master", "volume", "filer", "s3")
+    names = [f"{server}.port{kind}" for server in servers for kind in ("", ".grpc")]
+    ports = dict(zip(names, reserve_ports(len(names)), strict=True))
+    address = f"http://127.0.0.1:{ports['s3.port']}"
+    for name in ("AWS_CA_BUNDLE", "AWS_SESSION_TOKEN", "AWS_REGION"):
+        monkeypatch.delenv(name, raising=False)
+    monkeypatch.setenv("AWS_ENDPOINT_URL", address)
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", KEY)
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", SECRET)
+
+    store = tmp_path / "store"
+    store.mkdir()
+    keys = [{"accessKey": KEY, "secretKey": SECRET}]
+    users = {"identities": [{"name": KEY, "credentials": keys, "actions": ["Admin"]}]}
+    (store / "users.json").write_text(json.dumps(users))
+    hubs.start(
+        *("store", "env", f"--chdir={store}", WEED, "-logtostderr", "server", "-dir=."),
+        *("-ip=127.0.0.1", "-master.telemetry=false", "-volume.minFreeSpace=0"),
+        *("-s3", "-s3.config=users.json", "-s3.port.iceberg=0", "-volume.max=100"),
+        *("-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"),
+        *(f"-{name}={port}" for name, port in ports.items()),
+    )
+    eventually(lambda: rclone(address, "rcat", ":s3:pail/ready").returncode == 0)
+    return address
+
+
+def test_a_bucket_keeps_backups_and_each_mistake_is_named(hubs, endpoint, tmp_path, monkeypatch):
+    target = "s3://pail/a run"
+    hubs.serve_all()
+    hubs.site("oslo", "north", values=5_000_000)  # A part then takes two chunks.
+    hubs.advance("north", 1)
+    output("drain", hubs.folder)
+    hubs.kill("oslo")
+    _, kept = (back_up(hubs.folder, target, "--keep=1", "--local") for _ in range(2))
+
+    def files():
+        listed = rclone(endpoint, "lsf", "--recursive", "--files-only", ":s3:pail/a run")
+        return {f"{target}/{name}" for name in listed.stdout.decode().splitlines()}
+
+    def init(name, place=target):
+        return "init", tmp_path / name, "--region=a", "--from-backup", place
+
+    assert files() == {f"{kept.place}/{name}" for name in ("backup.hw", "part-0", "part-1")}
+    output(*init("second"))
+    fetched = kept._replace(place=tmp_path / "second/first-backup")
+    assert fetched.values == back_up(hubs.folder, tmp_path / "folder", "--local").values
+
+    assert "no such bucket" in refusal("backup", hubs.folder, "s3://absent/run")
+    assert "has no backup" in refusal(*init("third", "s3://pail/other"))
+    for name, value, cause in [
+        ("AWS_SECRET_ACCESS_KEY", "wrong", "SignatureDoesNotMatch"),
+        ("AWS_ACCESS_KEY_ID", "wrong", "InvalidAccessKeyId"),
+        ("AWS_ENDPOINT_URL", f"http://127.0.0.1:{reserve_ports(1)[0]}", "connection refused"),
+        ("PATH", str(tmp_path), "needs the program rclone"),
+    ]:
+        with monkeypatch.context() as changed:
+            changed.setenv(name, value)
+            assert cause in refusal("backup", hubs.folder, target)
+    rclone(endpoint, "deletefile", kept.place.replace("s3://", ":s3:") + "/part-1")
+    assert "part-1 is missing" in refusal(*init("third"))
+    assert not (tmp_path / "third").exists()
+
+
+@pytest.mark.parametrize("lacking", ["ENDPOINT_URL", "ACCESS_KEY_ID", "SECRET_ACCESS_KEY"])
+def test_a_bucket_needs_its_address_and_keys(tmp_path, monkeypatch, lacking):
+    monkeypatch.setenv("PATH", str(tmp_path))  # Without rclone, nothing could be dialed.
+    for name in ("ENDPOINT_URL", "ACCESS_KEY_ID", "SECRET_ACCESS_KEY"):
+        monkeypatch.setenv(f"AWS_{name}", "" if name == lacking else "given")
+    said = refusal("init", tmp_path / "run", "--region=a", "--from-backup=s3://pail/run")
+    assert f"AWS_{lacking} is not set" in said

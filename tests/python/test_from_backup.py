@@ -1,0 +1,42 @@
+"""Sites go on in a run that began from a backup."""
+
+from itertools import islice
+
+import numpy as np
+import pytest
+from backups import ShapedRun, back_up
+from command import objects
+from headwater import Data
+from local_run import LocalRun, step_until
+from tally import Tally
+
+
+def test_each_sample_is_trained_once_across_a_backup_and_a_later_checkpoint_is_taken(tmp_path):
+    data, target = Data("rows", 4000), tmp_path / "backups"
+    settings = f"{LocalRun.PREDICTABLE}\ncheckpoint_every = 100"
+    with ShapedRun(tmp_path / "first", settings, regions=("east", "north")) as first:
+        tally = Tally(first, 4000, name="oslo")
+        tally.train(islice(tally.site.batches(data, 4), 100))
+        tally.site.leave()
+        tally = Tally(first, 4000, name="oslo")
+        batches = iter(tally.site.batches(data, 4))
+        held = next(batches)  # The backup finds places leased and in a batch.
+        saved = back_up(first.folder, target)
+        tally.train([held])
+        tally.train(islice(batches, 99))
+        step_until(lambda: tally.site.version.number > saved.version)
+        checkpoint = tally.site.state_dict()
+
+    settings = f"wan_bits = 32\nlan_bits = 32\n{LocalRun.QUICK}"  # The rule comes with the backup.
+    shape = {"regions": ("north", "south", "west"), "stripes": 2}
+    with ShapedRun(tmp_path / "second", settings, "--from-backup", target, **shape) as second:
+        tally = Tally(second, 4000, name="oslo", state=checkpoint)
+        assert (tally.site.progress.tokens, tally.site.catch_up()) == (400, 100)
+        assert tally.counts.sum() == pytest.approx(400)
+        assert len(tally.train(tally.site.batches(data, 4))) == 3600
+        tally.site.leave()
+        np.testing.assert_allclose(second.exported()["counts"], 1, rtol=1e-4)
+        [member] = objects("members", second.folder)
+        assert (member["applied_tokens"], member["applied_steps"]) == (4000, 1000)
+        [member] = objects("members", second.folder, "--since=2020-01-01")
+        assert member["applied_tokens"] == 3600
