@@ -31,6 +31,8 @@ constexpr const char* VerdictName(Verdict verdict) {
       return "refused_diverged";
     case Verdict::kRefusedRestored:
       return "refused_restored";
+    case Verdict::kRefusedQuarantined:
+      return "refused_quarantined";
     case Verdict::kPending:
       break;
   }

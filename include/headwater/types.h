@@ -43,13 +43,14 @@ struct DeltaId {
 };
 
 enum class Verdict {
-  kPending,          // Not judged yet.
-  kApplied,          // In exactly one version.
-  kRefusedStale,     // Its work was too old to be rebased.
-  kRefusedClosed,    // Its hub restarted before it was judged.
-  kRefusedUpdate,    // Only of an update: its hub refused it, so it is in no delta.
-  kRefusedDiverged,  // It could have taken a weight past the limit.
-  kRefusedRestored,  // Its work is from before `headwater restore`.
+  kPending,             // Not judged yet.
+  kApplied,             // In exactly one version.
+  kRefusedStale,        // Its work was too old to be rebased.
+  kRefusedClosed,       // Its hub restarted before it was judged.
+  kRefusedUpdate,       // Only of an update: its hub refused it, so it is in no delta.
+  kRefusedDiverged,     // It could have taken a weight past the limit.
+  kRefusedRestored,     // Its work is from before `headwater restore`.
+  kRefusedQuarantined,  // `headwater quarantine` has named its region.
 };
 
 // Why work counts for less than its tokens ask for. Each factor is 1 unless that is a reason.

@@ -31,6 +31,7 @@ int Main(int count, char** words) {
   AddLedger(line);
   AddTensorBoard(line);
   AddMembers(line);
+  AddQuarantine(line);
   AddData(line);
   AddExport(line);
   AddBackup(line);

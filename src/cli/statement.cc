@@ -12,13 +12,14 @@ std::string NameOf(const ClusterConfig& config, RegionId region) {
 }
 
 Json LineOf(const std::string& region, const Json& site, const Account& account,
-            std::uint64_t hub_restarts) {
+            std::uint64_t hub_restarts, Quarantines::State quarantine) {
   return {{"region", region},
           {"site", site},
           {"applied_tokens", account.applied_tokens},
           {"refused_tokens", account.refused_tokens},
           {"applied_steps", account.applied_steps},
           {"newest_applied_update", account.newest_applied_update},
+          {"quarantine", headwater::NameOf(quarantine)},
           {"hub_restarts", hub_restarts}};
 }
 
@@ -30,7 +31,8 @@ void AddLegacy(const proto::Legacy& legacy, std::vector<Json>& lines) {
   for (const proto::Legacy::Account& account : legacy.accounts()) {
     const Json site = account.has_site() ? Json(account.site()) : Json();
     const auto [place, is_new] = places.try_emplace({Json(account.region()), site}, lines.size());
-    if (is_new) lines.push_back(LineOf(account.region(), site, Account(), 0));
+    if (is_new)
+      lines.push_back(LineOf(account.region(), site, Account(), 0, proto::Quarantine::NONE));
     const auto add = [&line = lines[place->second]](const char* key, std::uint64_t more) {
       line[key] = line[key].get<std::uint64_t>() + more;
     };
@@ -75,9 +77,23 @@ void Statement::Take(const proto::Manifest& manifest) {
       region.sites[kUnnamed].Add({.tokens = judgement.tokens()}, judgement.applied());
     }
   }
+  quarantines_.Take(manifest);
   for (const proto::Grant& grant : manifest.grants()) {
     if (counts && grant.incarnation() > 1) ++regions_[grant.region()].hub_restarts;
   }
+}
+
+std::string Statement::QuarantineLines(const ClusterConfig& config) const {
+  std::string text;
+  const proto::QuarantineList list = quarantines_.List();
+  for (const proto::Quarantine& entry : list.entries()) {
+    text += fmt::format(
+        "{}: {} is {} by {}.\n", Printable(NameOf(config, entry.region())),
+        entry.site().empty() ? "the region" : "site " + Printable(entry.site()),
+        entry.state() == proto::Quarantine::TRUSTED ? "trusted" : "quarantined",
+        entry.state() == proto::Quarantine::BROKEN ? "its hub, as broken" : "an operator");
+  }
+  return text;
 }
 
 std::string Statement::Caveats(const ClusterConfig& config) const {
@@ -97,9 +113,9 @@ std::vector<Json> Statement::Lines(const ClusterConfig& config) const {
   for (const auto& [id, region] : regions_) {
     const std::size_t first = lines.size();
     for (const auto& [site, account] : region.sites) {
-      lines.push_back(LineOf(NameOf(config, id),
-                             site == kUnnamed ? Json() : Json(region.reader.names()[site]), account,
-                             region.hub_restarts));
+      const std::string name = site == kUnnamed ? "" : region.reader.names()[site];
+      lines.push_back(LineOf(NameOf(config, id), site == kUnnamed ? Json() : Json(name), account,
+                             region.hub_restarts, quarantines_.InForce(id, name)));
     }
     std::ranges::sort(std::span(lines).subspan(first), std::less(),
                       [](const Json& line) -> const Json& { return line.at("site"); });

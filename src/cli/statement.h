@@ -7,6 +7,7 @@
 #include "client/reader/hub_channel.h"
 #include "config/config.h"
 #include "work/books.h"
+#include "work/quarantine.h"
 
 namespace headwater {
 
@@ -21,6 +22,8 @@ class Statement {
   Status ReadOn(HubChannel& hub, std::uint64_t last = UINT64_MAX);
   [[nodiscard]] std::uint64_t entries() const { return entries_; }
 
+  // As they are now, whatever the period.
+  [[nodiscard]] std::string QuarantineLines(const ClusterConfig& config) const;
   // What no ledger can know.
   [[nodiscard]] std::string Caveats(const ClusterConfig& config) const;
   [[nodiscard]] std::vector<Json> Lines(const ClusterConfig& config) const;
@@ -41,6 +44,7 @@ class Statement {
   std::int64_t since_;
   std::int64_t until_;
   std::map<RegionId, OfRegion> regions_;
+  Quarantines quarantines_;
   proto::Legacy legacy_;
   std::uint64_t entries_ = 0;
 };

@@ -118,7 +118,7 @@ std::string SiteLines(const std::string& region, proto::HubSummary hub, bool all
   if (!all) KeepTroubledSites(hub, Survey::kTroubledSites);
   std::int64_t unlisted = 0;
   for (const auto state : {SiteSummary::REFUSED, SiteSummary::HUNG, SiteSummary::SLOW,
-                           SiteSummary::REMOVED, SiteSummary::JOINING}) {
+                           SiteSummary::REMOVED, SiteSummary::JOINING, SiteSummary::QUARANTINED}) {
     unlisted += hub.site_counts(state);
   }
   std::string text;

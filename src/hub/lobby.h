@@ -45,6 +45,9 @@ class Lobby final : private HubView, private StripeView, private regional::SiteC
     return NotReady();
   }
   Result<proto::DataAnswer> Data(const proto::DataQuery& /*query*/) override { return NotReady(); }
+  Result<proto::QuarantineList> Quarantine(const proto::QuarantineList& /*wishes*/) override {
+    return NotReady();
+  }
   Result<std::vector<std::string>> Manifests(std::uint64_t /*first_index*/,
                                              std::uint32_t /*most*/) override {
     return NotReady();

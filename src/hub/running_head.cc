@@ -396,6 +396,13 @@ class RunningHead final : private HubView, public StripeHost {
     });
   }
 
+  Result<proto::QuarantineList> Quarantine(const proto::QuarantineList& wishes) override {
+    return Ask([this, wishes]() -> Result<proto::QuarantineList> {
+      if (!recovered()) return NotReady();
+      return head_->quarantines().Ask(wishes);
+    });
+  }
+
   Result<proto::Answer::Acknowledged> Acknowledged(Duration patience) override {
     const auto ticket = Ask([this]() -> Result<std::uint64_t> {
       if (!recovered()) return NotReady();

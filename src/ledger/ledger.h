@@ -110,6 +110,7 @@ class Ledger {
   [[nodiscard]] RegionStanding standing(RegionId region) const;
   [[nodiscard]] const data::Positions& positions() const { return state_.positions; }
   [[nodiscard]] Books books(RegionId region) const;
+  [[nodiscard]] const Quarantines& quarantines() const { return state_.quarantines; }
   [[nodiscard]] Verdict Lookup(const DeltaId& delta) const;
   // The index of the manifest that judged `delta`. Zero if none did.
   [[nodiscard]] Result<LedgerIndex> IndexOf(const DeltaId& delta) const;

@@ -51,6 +51,7 @@ void LedgerState::Take(const proto::Manifest& manifest, const Digest& digest) {
   health.Take(manifest);
   positions.Follow(manifest);
   TakeWork(*this, manifest);
+  quarantines.Take(manifest);
   if (manifest.has_restore()) restores.push_back(manifest.version());
   for (const proto::Version& version : manifest.attested())
     attested[version.number()] = FromProto(version.digest());

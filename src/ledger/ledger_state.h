@@ -12,6 +12,7 @@
 #include "store/storage.h"
 #include "work/books.h"
 #include "work/outage.h"
+#include "work/quarantine.h"
 
 namespace headwater {
 
@@ -39,6 +40,7 @@ struct LedgerState {
   Outage last_outage;
   std::vector<std::uint64_t> restores;
   std::map<RegionId, Books> books;
+  Quarantines quarantines;
   data::Positions positions;
 
   std::vector<Chapter> chapters;  // The last may still grow.
@@ -57,7 +59,7 @@ struct LedgerState {
   }
   [[nodiscard]] LedgerIndex IndexOf(VersionNumber version) const;
 
-  friend HW_FIELDS(LedgerState, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q);
+  friend HW_FIELDS(LedgerState, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r);
 };
 
 Progress After(Progress progress, const proto::Manifest& manifest);

@@ -176,7 +176,7 @@ void ExplainState(const Picture& picture, Diagnosis& found) {
   // Sites may be training in a region that didn't answer.
   if (found.working_sites == 0 && (all_heard || overdue || found.period_s == 0)) {
     return Conclude(found, "idle", "No site is training.",
-                    "Start sites. If they run, see why they were removed or refused.");
+                    "Start sites. If they run, see why they were removed, refused or quarantined.");
   }
   if (overdue) {
     return Conclude(

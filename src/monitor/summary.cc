@@ -213,7 +213,7 @@ void KeepTroubledSites(proto::HubSummary& hub, int most) {
   auto& sites = *hub.mutable_sites();
   const auto rank = [](const SiteSummary* site) {
     return std::pair(site->reason().empty() && site->state() == SiteSummary::TRAINING,
-                     site->state());
+                     site->state() == SiteSummary::QUARANTINED ? -1 : int{site->state()});
   };
   std::stable_sort(sites.pointer_begin(), sites.pointer_end(),
                    [&](const auto* left, const auto* right) { return rank(left) < rank(right); });

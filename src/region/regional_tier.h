@@ -18,6 +18,7 @@
 #include "numeric/tiles.h"
 #include "work/books.h"
 #include "work/outage.h"
+#include "work/quarantine.h"
 #include "work/say.h"
 
 namespace headwater {
@@ -82,6 +83,7 @@ struct RunView {
   // As of the ledger's last entry, which comes before that entry's Judged or Grant.
   std::shared_ptr<const data::Positions> positions;
   std::shared_ptr<const std::vector<proto::DataRecall>> recalls;  // As in proto::Agenda.
+  std::shared_ptr<const Quarantines> quarantines;
 
   bool operator==(const RunView&) const = default;
 };

@@ -19,7 +19,7 @@ class StripeService;
 
 struct SiteStatus {
   std::string name;
-  std::string state;  // "joining", "training", "slow", "hung", "removed" or "refused".
+  std::string state;  // One of kSiteStates, in monitor/summary.h.
   std::string reason;
   std::uint64_t tokens = 0;  // These two are the ledger's, over the whole run.
   std::uint64_t refused_tokens = 0;

@@ -30,6 +30,7 @@ Verdict VerdictOf(const proto::Judgement& judgement) {
   if (judgement.applied()) return Verdict::kApplied;
   if (judgement.cause() == proto::Judgement::DIVERGED) return Verdict::kRefusedDiverged;
   if (judgement.cause() == proto::Judgement::RESTORED) return Verdict::kRefusedRestored;
+  if (judgement.cause() == proto::Judgement::QUARANTINED) return Verdict::kRefusedQuarantined;
   return Verdict::kRefusedStale;
 }
 

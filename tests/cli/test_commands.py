@@ -32,6 +32,8 @@ COMMANDS = [
     "unpin",
     "restore",
     "vouch",
+    "quarantine",
+    "release",
     "revoke",
     "credentials",
     "format",

@@ -46,6 +46,8 @@ def test_every_example_works(start, tmp_path, monkeypatch):
         "restore",
         "unpin",
         "members",
+        "quarantine",
+        "release",
         "data",
         "add-region",
         "remove-region",

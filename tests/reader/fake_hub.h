@@ -132,6 +132,9 @@ class FakeHub final : public HubView {
   Result<proto::DataAnswer> Data(const proto::DataQuery& /*query*/) override {
     return proto::DataAnswer();
   }
+  Result<proto::QuarantineList> Quarantine(const proto::QuarantineList& wishes) override {
+    return wishes;
+  }
   Result<proto::History> History(const std::optional<proto::Wish>& /*wish*/) override {
     return proto::History();
   }

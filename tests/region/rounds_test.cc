@@ -391,5 +391,24 @@ TEST_F(TwoInFlight, TheSecondWaitsUntilTheFirstIsReleased) {
   EXPECT_THAT(NextClose(), testing::ElementsAre(0));
 }
 
+TEST(Rounds, OnlyOthersInQuarantineWaitForASiteInQuarantine) {
+  for (const bool both : {false, true}) {
+    Rounds rounds(1);
+    rounds.SetCredit(8);
+    const Instant now = Instant() + 1h;
+    for (const SiteId site : {0, 1}) {
+      rounds.Enter(site, now);
+      rounds.Pace(site, 1s);
+      rounds.SetQuarantined(site, both || site == 1);
+    }
+    ASSERT_EQ(rounds.Advance(now).calls.size(), 2U);
+    rounds.Offered(0, now);
+    rounds.Advance(now);
+    rounds.Delivered(0, now);
+    EXPECT_EQ(rounds.Advance(now).close.has_value(), !both);
+    EXPECT_EQ(rounds.at_rest(now), both);
+  }
+}
+
 }  // namespace
 }  // namespace headwater::regional

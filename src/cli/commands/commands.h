@@ -26,6 +26,7 @@ void AddStatus(CommandLine& line);
 void AddLedger(CommandLine& line);
 void AddTensorBoard(CommandLine& line);
 void AddMembers(CommandLine& line);
+void AddQuarantine(CommandLine& line);
 void AddData(CommandLine& line);
 void AddExport(CommandLine& line);
 void AddBackup(CommandLine& line);

@@ -61,7 +61,10 @@ Status RunMembers(const Arguments& arguments) {
   HW_TRY(statement.ReadOn(hub));
 
   const std::vector<Json> lines = statement.Lines(cluster->config);
-  if (!arguments.json) fmt::print("{}{}", Table(lines), statement.Caveats(cluster->config));
+  if (!arguments.json) {
+    fmt::print("{}{}{}", Table(lines), statement.QuarantineLines(cluster->config),
+               statement.Caveats(cluster->config));
+  }
   for (const Json& line : lines) {
     if (arguments.json) fmt::print("{}\n", OneLine(line));
   }

@@ -372,6 +372,7 @@ void Exchange::PassOnNews() {
 
 void Exchange::PassOn(Receipt receipt) {
   if (!receipt.delta) receipt.refusal += weights_.NameWhatWasNotFinite();
+  if (receipt.delta) last_refusal_.clear();
   WarnOf("update", receipt.last_update, receipt.cutback);
   if (events_.on_receipt) events_.on_receipt(receipt);
 }
@@ -382,8 +383,12 @@ void Exchange::PassOn(Fate fate) {
     const std::string update = fate.first_update > fate.last_update
                                    ? "the other ranks' update"
                                    : fmt::format("update {}", fate.last_update);
-    Log(true, fmt::format("the hub refused {}, so this site takes the regional model again: {}",
-                          update, fate.refusal));
+    // A site in quarantine is refused in every round.
+    if (std::exchange(last_refusal_, fate.refusal) != fate.refusal) warn_of_refusal_at_ = {};
+    if (IsDue(warn_of_refusal_at_)) {
+      Log(true, fmt::format("the hub refused {}, so this site takes the regional model again: {}",
+                            update, fate.refusal));
+    }
   } else if (fate.verdict != Verdict::kApplied && IsDue(warn_of_loss_at_)) {
     Log(true, fmt::format("update {} is in no version: {}", fate.last_update, fate.refusal));
   }

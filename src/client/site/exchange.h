@@ -129,6 +129,8 @@ class Exchange final : private HubLink::Handler {
   Instant warn_of_limit_at_;
   Instant warn_of_pace_at_;
   Instant warn_of_loss_at_;
+  Instant warn_of_refusal_at_;
+  std::string last_refusal_;                       // Empty once an update has been taken since.
   std::vector<std::string> members_;               // As of the last Model.
   std::map<std::string, std::string> complaints_;  // The last one logged for each address.
 

@@ -27,6 +27,7 @@ Contributor::Contributor(const HeadContext& context, std::uint64_t nonce, Region
       data_(data),
       started_at_(context.now()) {
   run_.books = std::make_shared<Books>(context.ledger.books(context.self));
+  run_.quarantines = std::make_shared<Quarantines>(context.ledger.quarantines());
   region_.SetRun(told_ = run_);
 }
 
@@ -106,6 +107,9 @@ void Contributor::TellRegion() {
   if (ledger.version() &&
       (!run_.constants || run_.constants->size() != ledger.constants().size())) {
     run_.constants = std::make_shared<std::vector<TensorSpec>>(ledger.constants());
+  }
+  if (run_.quarantines->changed_at() != ledger.quarantines().changed_at()) {
+    run_.quarantines = std::make_shared<Quarantines>(ledger.quarantines());
   }
   run_.incarnation = ledger.standing(context_.self).incarnation;
   run_.newest =

@@ -369,6 +369,7 @@ proto::Report Head::MakeReport() {
   evaluations_.Describe(report);
   if (const double budget = config_.regions[self_].budget_mbit_s; budget > 0)
     report.set_link_use(static_cast<std::uint32_t>(std::ceil(1000 * used_mbit_s_() / budget)));
+  quarantines_.Describe(report);
   claims_->Describe(config_, report);
   if (has_spares_ && !MayAskForGrant()) report.clear_wants_incarnation();
   return report;

@@ -15,6 +15,7 @@
 #include "global/head/leading.h"
 #include "global/head/lockstep.h"
 #include "global/head/needed_payloads.h"
+#include "global/head/quarantine_desk.h"
 #include "global/head/report_pacer.h"
 #include "global/head/serving.h"
 #include "global/head/shown.h"
@@ -92,6 +93,7 @@ class Head : private AgreementHost {
   [[nodiscard]] HistoryDesk& history() { return history_; }
   [[nodiscard]] DataDesk& data() { return data_; }
   [[nodiscard]] EvaluationDesk& evaluations() { return evaluations_; }
+  [[nodiscard]] QuarantineDesk& quarantines() { return quarantines_; }
   // Requires serving(). Leaves the digest zero if it is no longer known.
   [[nodiscard]] Result<Version> VersionAt(std::uint64_t number) const;
 
@@ -175,6 +177,7 @@ class Head : private AgreementHost {
   HistoryDesk history_{context_, reports_};
   DataDesk data_{context_};
   EvaluationDesk evaluations_{context_};
+  QuarantineDesk quarantines_{context_};
   Lockstep lockstep_;
   std::unique_ptr<Contributor> contributor_;
   std::unique_ptr<SiteClaims> claims_;

@@ -70,6 +70,9 @@ std::optional<proto::Judgement::Cause> CauseToRefuse(const proto::DeltaHeader& d
                                                      std::uint64_t max_staleness) {
   if (delta.base() < ledger.tip().restored_at) return proto::Judgement::RESTORED;
   if (delta.withdrawn()) return delta.cause();
+  if (ledger.quarantines().At(delta.id().region()) == proto::Quarantine::ORDERED) {
+    return proto::Judgement::QUARANTINED;
+  }
   // A leader's ledger has every version that any hub has shown, so a later one is another
   // history's.
   if (delta.base() >= ledger.tip().versions || HasTooOldWork(delta, parent, max_staleness)) {
@@ -130,6 +133,16 @@ void AddLinkUse(const HubRoster& roster, proto::Manifest& manifest) {
     if (use == 0) continue;
     manifest.mutable_link_use()->Resize(static_cast<int>(roster.size()), 0);
     manifest.set_link_use(static_cast<int>(region), use);
+  }
+}
+
+void AddQuarantines(const proto::Report& report, const Ledger& ledger, proto::Manifest& manifest) {
+  const Quarantines& known = ledger.quarantines();
+  if (report.quarantines().changed_at() != known.changed_at() || !manifest.quarantines().empty())
+    return;
+  for (const proto::Quarantine& entry : report.quarantines().entries()) {
+    if (!known.Has(entry) && known.Fits(entry, manifest.quarantines().size()))
+      *manifest.add_quarantines() = entry;
   }
 }
 

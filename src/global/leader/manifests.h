@@ -28,6 +28,9 @@ void AddGrant(RegionId region, const proto::Report& report, const Ledger& ledger
 // one of their names, it takes none: the site must first be compared with that one.
 void AddConstants(const proto::Report& report, const Ledger& ledger, proto::Manifest& manifest);
 
+// Grants the report's wishes for quarantines, unless the manifest has another report's.
+void AddQuarantines(const proto::Report& report, const Ledger& ledger, proto::Manifest& manifest);
+
 // Grants the next incarnation to no process, unless that was done. Every delta of the region then
 // has a verdict.
 void AddClosure(RegionId region, const Ledger& ledger, proto::Manifest& manifest);

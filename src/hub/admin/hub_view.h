@@ -44,6 +44,8 @@ class HubView {
   virtual Result<proto::DataAnswer> Data(const proto::DataQuery& query) = 0;
   // As EvaluationDesk::Ask.
   virtual Result<bool> Record(const proto::Evaluation& evaluation) = 0;
+  // As QuarantineDesk::Ask.
+  virtual Result<proto::QuarantineList> Quarantine(const proto::QuarantineList& wishes) = 0;
   // The ledger's newest version, once a majority has confirmed that none newer was acknowledged
   // before this call. The hub may not hold its values yet.
   virtual Result<proto::Answer::Acknowledged> Acknowledged(Duration patience) = 0;

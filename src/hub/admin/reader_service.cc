@@ -106,6 +106,8 @@ class Conversation {
         return Send(Data(question.data()));
       case proto::Question::kEvaluation:
         return Send(Record(question.evaluation()));
+      case proto::Question::kQuarantines:
+        return Send(Quarantine(question.quarantines()));
       case proto::Question::kEntries:
         return Send(Entries(question.entries()));
       case proto::Question::kLookup:
@@ -259,6 +261,16 @@ class Conversation {
     held_ = *std::move(held);
     proto::Answer answer;
     answer.set_held(true);
+    return answer;
+  }
+
+  Result<proto::Answer> Quarantine(const proto::QuarantineList& wishes) {
+    if (!wishes.entries().empty() && !MayOperate(channel_->peer()))
+      return Error{ErrorCode::kRefused, kOnlyOperators};
+    auto list = hub_->Quarantine(wishes);
+    HW_TRY(list);
+    proto::Answer answer;
+    *answer.mutable_quarantines() = *std::move(list);
     return answer;
   }
 

@@ -80,7 +80,11 @@ void OpenDelta::Reset(const std::shared_ptr<const Layout>& layout) {
 std::vector<std::optional<OpenDelta::Weighted>> OpenDelta::Enter(
     std::span<const SiteUpdate> updates, std::uint64_t version, Instant now) {
   std::vector<UpdateSize> sizes;
-  for (const SiteUpdate& update : updates) sizes.push_back(SizeOf(update));
+  for (const SiteUpdate& update : updates) {
+    // A site in quarantine has no say in what size is usual.
+    sizes.push_back(quarantine_(update.site).empty() ? SizeOf(update)
+                                                     : UpdateSize{.finite = false});
+  }
   screen_.SetWeights(weights_);
   std::vector<std::string> refusals = screen_.Judge(sizes);
 
@@ -89,6 +93,8 @@ std::vector<std::optional<OpenDelta::Weighted>> OpenDelta::Enter(
   for (const SiteUpdate& update : updates) {
     Entry& entry = round_.emplace_back(Entry{update, std::move(*refusal++)});
     if (FollowsRefused(update)) entry.refusal = kFollowsRefused;
+    if (std::string reason = quarantine_(update.site); !reason.empty())
+      entry.refusal = std::move(reason);
     if (entry.refusal.empty()) Age(entry, version);
     if (entry.update.layout != layout_ || entry.update.incarnation < incarnation_) {
       entry.refusal = kReplaced;
@@ -120,7 +126,8 @@ bool OpenDelta::FollowsRefused(const SiteUpdate& update) const {
 
 std::vector<bool> OpenDelta::FindSuspects(std::span<const SiteUpdate> updates, Instant now) const {
   const auto is_sound = [this](const SiteUpdate& update) {
-    return update.squares.finite && update.layout == layout_ && !FollowsRefused(update);
+    return update.squares.finite && update.layout == layout_ && !FollowsRefused(update) &&
+           quarantine_(update.site).empty();
   };
   std::vector<Contribution> sound;
   for (const SiteUpdate& update : updates) {

@@ -32,6 +32,8 @@ class OpenDelta {
     double scale = 0;
     std::vector<UpdateOutcome> outcomes;
   };
+  // Why all of a site's updates are refused. Empty if they aren't.
+  using Quarantine = std::function<std::string(const std::string& site)>;
 
   OpenDelta(const ClusterConfig& config, Weigher::Expected seated);
 
@@ -45,6 +47,7 @@ class OpenDelta {
   void SetNewest(std::uint64_t version) { newest_ = version; }
   void SetWeights(double size) { weights_ = size; }
   void SetMissedOutage(const MissedOutage& outage) { missed_ = outage; }
+  void SetQuarantine(Quarantine reason) { quarantine_ = std::move(reason); }
 
   // Adds updates to the open round. Those without a weight are refused.
   std::vector<std::optional<Weighted>> Enter(std::span<const SiteUpdate> updates,
@@ -102,6 +105,7 @@ class OpenDelta {
   bool whitens_;
   double long_steps_;
   Weigher::Expected seated_;
+  Quarantine quarantine_ = [](const std::string& /*site*/) { return std::string(); };
   std::shared_ptr<const Layout> layout_;
   double whitened_fraction_ = 0;  // Of the parameters.
   double weights_ = 0;            // Their root mean square.

@@ -26,6 +26,7 @@ Region::Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_non
                     : std::nullopt),
       driver_(driver),
       stripes_(config.stripes, driver),
+      ward_(self),
       model_(config, hub_nonce, std::bind_front(&Region::Seated, this)),
       roster_(config.silence),
       rounds_(config.round_steps, config.quick_rounds),
@@ -45,7 +46,9 @@ Region::Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_non
                    proto::ToSite message;
                    *message.mutable_allotment() = std::move(allotment);
                    driver_.Send(connection, std::move(message));
-                 }) {}
+                 }) {
+  model_.SetQuarantine(std::bind_front(&Ward::Reason, &ward_));
+}
 
 Instant Region::Advance(Instant now) {
   const Instant wake = membership_.Advance(now);
@@ -68,6 +71,7 @@ void Region::SetRun(const RunView& run, Instant now) {
     meter_.Recall(*run.books);
   }
   if (run.constants != last.constants) membership_.Revise().SetConstants(*run.constants);
+  if (run.quarantines != last.quarantines) ward_.SetLedger(run.quarantines);
   mail_.book().NoteIncarnation(run.incarnation);
   model_.SetNewest(run.newest);
   model_.SetMissedOutage(run.missed_outage);
@@ -208,6 +212,7 @@ void Region::OnAdopted(const std::shared_ptr<const Layout>& layout, const Versio
 RegionStatus Region::status() const {
   RegionStatus status = log_.Report(roster_, rounds_, mail_.books());
   meter_.Describe(status.sites);
+  ward_.Describe(status.sites);
   status.round = feed_.round();
   return status;
 }
@@ -237,7 +242,8 @@ void Region::FeedModels() {
 }
 
 void Region::SeatSites(Instant now) {
-  for (const auto& [id, site] : roster_.sites()) {
+  for (auto& [id, site] : roster_.sites()) {
+    site.quarantined = ward_.Holds(site.name);
     if (!rounds_.seated(id)) {
       const auto ready = [this](const auto& rank) {
         return !rank.second.finished && feed_.has_model(rank.second.connection);
@@ -246,6 +252,7 @@ void Region::SeatSites(Instant now) {
       spdlog::info("site \"{}\" joined after round {}", site.name, feed_.round());
       rounds_.Enter(id, now);
     }
+    rounds_.SetQuarantined(id, site.quarantined);
     if (site.leaving()) rounds_.Hurry(id);
   }
 }
@@ -273,7 +280,7 @@ void Region::RunRounds(Instant now) {
 
 bool Region::Seated(const std::string& name) const {
   const std::optional<SiteId> site = roster_.Named(name);
-  return site && rounds_.seated(*site);
+  return site && rounds_.seated(*site) && !ward_.Holds(name);
 }
 
 void Region::Gather(std::vector<SiteUpdate> updates, Instant now) {
@@ -322,7 +329,7 @@ void Region::OnPublished(const Publication& publication) {
     // They were let in to a model that is no more, so they are judged afresh.
     if (replaced && site.admitted) {
       redial.push_back(id);
-    } else if (rounds_.seated(id)) {
+    } else if (rounds_.seated(id) && !site.quarantined) {
       members.push_back(site.name);
     }
   }

@@ -15,6 +15,7 @@
 #include "region/head/pass_queue.h"
 #include "region/head/subleases.h"
 #include "region/head/suspects.h"
+#include "region/head/ward.h"
 
 namespace headwater::regional {
 
@@ -82,6 +83,7 @@ class Region : private Membership::Listener {
   void SeatSites(Instant now);
   void RunRounds(Instant now);
   [[nodiscard]] std::uint64_t Awaited() const;
+  // Whether the rounds can expect work of the site that counts.
   [[nodiscard]] bool Seated(const std::string& name) const;
 
   void Gather(std::vector<SiteUpdate> updates, Instant now);
@@ -94,6 +96,7 @@ class Region : private Membership::Listener {
   std::optional<Duration> takeover_;  // If the region has spares.
   RegionDriver& driver_;
   StripeGroup stripes_;
+  Ward ward_;
   RegionalModel model_;
   Roster roster_;
   Rounds rounds_;

@@ -37,6 +37,8 @@ class RegionalModel {
   // `seated` says whether a site is in the rounds.
   RegionalModel(const ClusterConfig& config, std::uint64_t hub_nonce, Weigher::Expected seated);
 
+  void SetQuarantine(OpenDelta::Quarantine reason) { delta_.SetQuarantine(std::move(reason)); }
+
   // Keeps a site's weights for the global tier, unless a version was adopted by now.
   proto::RegionPass KeepFirstWeights(const SiteUpdate& weights);
   // Takes a site's P as R, unless a version was adopted or the site's is no newer.

@@ -28,6 +28,7 @@ struct SiteEntry {
   std::string name;
   std::map<std::uint32_t, RankEntry> ranks;  // Never empty.
   bool admitted = false;
+  bool quarantined = false;
   bool called = false;      // At least once.
   std::string waiting_for;  // Until it is admitted.
 

@@ -29,6 +29,8 @@ constexpr std::uint64_t kMostCredit = 64;
 // Sites that follow the run's schedule are within about a version of each other.
 constexpr int kMostStepsHeld = 16;
 
+constexpr auto kIsQuarantined = [](const auto& entry) { return entry.second.quarantined; };
+
 }  // namespace
 
 std::uint64_t CreditFor(std::uint64_t values, double bytes_per_value) {
@@ -53,6 +55,10 @@ bool Rounds::at_rest(Instant now) const {
     if (seat.stage == Stage::kCalled) return seat.step && now < seat.hung_at;
     return seat.step || seat.stage != Stage::kIdle;
   };
+  const auto counts = [&](const auto& entry) { return trains(entry) && !kIsQuarantined(entry); };
+  if (intake_ == Intake::kAll && std::ranges::any_of(seats_, kIsQuarantined)) {
+    return std::ranges::none_of(seats_, counts);
+  }
   return !has_work_ && !folding_work_ && held_.empty() &&
          (intake_ == Intake::kAll ? std::ranges::none_of(seats_, trains)
                                   : std::ranges::none_of(seats_, busy));
@@ -229,8 +235,10 @@ bool Rounds::may_yet_deliver(SiteId site, const Seat& seat) const {
 
 bool Rounds::ready_to_close(Instant now) const {
   if (folding_ || in_work_ > 0 || (!has_work_ && !model_wanted_ && held_.empty())) return false;
-  const auto comes = [this](const auto& entry) {
-    return may_yet_deliver(entry.first, entry.second);
+  const bool all_quarantined = std::ranges::all_of(seats_, kIsQuarantined);
+  const auto comes = [&](const auto& entry) {
+    return (all_quarantined || !kIsQuarantined(entry)) &&
+           may_yet_deliver(entry.first, entry.second);
   };
   return cut_short_ || now >= closing_time() || std::ranges::none_of(seats_, comes);
 }
@@ -248,6 +256,7 @@ void Rounds::UpdateTypicalStep() {
 bool Rounds::all_keep_up() const {
   return std::ranges::all_of(seats_, [this](const auto& entry) {
     const Seat& seat = entry.second;
+    if (seat.quarantined) return true;
     // Its first model may still be on its way.
     if (!seat.step) return seat.stage != Stage::kCalled || hung(entry.first);
     return seat.step <= 2 * typical_step_ &&

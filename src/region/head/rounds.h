@@ -56,6 +56,8 @@ class Rounds {
   void Pace(SiteId site, Duration step);
   // From now on the site is called as soon as it can be.
   void Hurry(SiteId site);
+  // Such a site is called as any other, but neither its peers nor a closing version wait for it.
+  void SetQuarantined(SiteId site, bool quarantined) { seats_.at(site).quarantined = quarantined; }
 
   // A called site answers with one of these two.
   void Offered(SiteId site, Instant now);
@@ -96,6 +98,7 @@ class Rounds {
     Stage stage = Stage::kIdle;
     std::optional<Duration> step;
     bool hurried = false;
+    bool quarantined = false;
     std::uint64_t called_for = 0;     // The round of its last call.
     std::uint64_t delivered_for = 0;  // And that of its last update.
     Instant offered_at;

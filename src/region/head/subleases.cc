@@ -266,7 +266,9 @@ data::Taker Subleases::TakerOf(const Party& party, const data::SetPositions& set
   const auto is_failing = [this](const Failures& failures) {
     return failures.count >= kFailuresToStandBack && now() - failures.last_at < kStandBackFor;
   };
-  const bool stands_back = pauses || is_failing(failures_) || is_failing(party.holder->failures);
+  const bool stands_back = pauses ||
+                           roster_.places().at(party.holder->connection).site->quarantined ||
+                           is_failing(failures_) || is_failing(party.holder->failures);
   const auto tiers = data::TiersOf(set);
   return {.samples_s = stands_back && RunsOut(set) ? 0 : claim.step_samples() / step_s,
           .batch = std::clamp<std::uint64_t>(claim.batch(), 1, data::kLargestBatch),

@@ -61,6 +61,8 @@ def main(name):
             train(run, 4)
             with reader_of(run).hold(3) as version:
                 version.report({"loss": 2.5})
+            for command in ("quarantine", "release"):
+                headwater_command(command, run.folder, "--region=north", "--site=site-0")
             headwater_command("pin", run.folder, "3")
             headwater_command("restore", run.folder, "3", "--rewind")
             train(run, 4)

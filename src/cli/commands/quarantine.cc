@@ -1,0 +1,154 @@
+// `headwater quarantine` and `release`.
+#include "work/quarantine.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/try.h"
+#include "cli/commands/commands.h"
+#include "cli/hub_finder.h"
+#include "cli/output.h"
+#include "region/applicant.h"
+
+namespace headwater {
+namespace {
+
+using proto::Quarantine;
+
+constexpr Duration kPoll = std::chrono::milliseconds(50);
+
+struct Arguments {
+  std::string dir;
+  std::string region;
+  std::string site;
+  bool has_site = false;
+  bool trust = false;
+  std::string credential;
+  double timeout_s = 10;
+};
+
+std::string NameOfMember(const std::string& region, const std::string& site) {
+  return site.empty() ? "region " + region : fmt::format("site {:?} of {}", site, region);
+}
+
+Quarantine::State StateIn(const proto::QuarantineList& list, const Quarantine& member) {
+  for (const Quarantine& entry : list.entries()) {
+    if (entry.region() == member.region() && entry.site() == member.site()) return entry.state();
+  }
+  return Quarantine::NONE;
+}
+
+Result<proto::QuarantineList> Ask(HubChannel& hub, const std::optional<Quarantine>& wish) {
+  proto::Question question;
+  proto::QuarantineList& wishes = *question.mutable_quarantines();
+  if (wish) *wishes.add_entries() = *wish;
+  const auto answer = hub.Ask(question, proto::Answer::kQuarantines);
+  HW_TRY(answer);
+  return answer->quarantines();
+}
+
+Result<proto::QuarantineList> AskUntilGranted(HubChannel& hub, const Quarantine& wish,
+                                              Duration timeout) {
+  for (const Instant deadline = Clock::now() + timeout; Clock::now() < deadline;) {
+    Result<proto::QuarantineList> list = Ask(hub, wish);
+    if (list.ok() ? StateIn(*list, wish) == wish.state()
+                  : list.error().code != ErrorCode::kUnavailable) {
+      return list;
+    }
+    std::this_thread::sleep_for(kPoll);
+  }
+  return Error{ErrorCode::kUnavailable,
+               "it isn't done in time, though it may still take effect; see `headwater members` "
+               "and `headwater status`"};
+}
+
+const char* TextOf(Quarantine::State state) {
+  if (state == Quarantine::TRUSTED) return "trusted";
+  return state == Quarantine::NONE ? "released" : "quarantined";
+}
+
+// A site's entry and its region's are apart, so a release may leave the other in force.
+void PrintWhatRemains(const Arguments& arguments, const proto::QuarantineList& list,
+                      const Quarantine& released) {
+  for (const Quarantine& entry : list.entries()) {
+    const bool overlaps =
+        entry.region() == released.region() && (entry.site().empty() || released.site().empty());
+    if (overlaps && (entry.state() == Quarantine::ORDERED ||
+                     (entry.state() == Quarantine::BROKEN && !arguments.trust))) {
+      fmt::print("The {} is still quarantined.\n", NameOfMember(arguments.region, entry.site()));
+    }
+  }
+}
+
+Status SetState(const Arguments& arguments, Quarantine::State state) {
+  if (arguments.has_site && !regional::IsSiteName(arguments.site)) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("--site {:?} can't be a site's name", arguments.site)};
+  }
+  const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
+  HW_TRY(cluster);
+  const auto region = cluster->Find(arguments.region);
+  HW_TRY(region);
+  // Any hub will do, since that of a broken region may not answer.
+  const Duration timeout = FromSeconds(arguments.timeout_s);
+  const auto found = FindServingHub(*cluster, "", timeout);
+  HW_TRY(found);
+  auto addresses = AddressBook::Parse(cluster->SiteAddresses(found->region));
+  HW_TRY(addresses);
+  HubChannel hub(found->tls, *std::move(addresses), timeout);
+  HW_TRY(AskAcknowledged(hub, timeout));
+
+  const Quarantine wish = MakeQuarantine(*region, arguments.site, state);
+  const std::string member = NameOfMember(arguments.region, arguments.site);
+  const auto before = Ask(hub, std::nullopt);
+  HW_TRY(before);
+  if (StateIn(*before, wish) == state) {
+    return Error{ErrorCode::kInvalid,
+                 state == Quarantine::NONE
+                     ? fmt::format("the {} has no quarantine of its own; `headwater members` lists "
+                                   "those that have",
+                                   member)
+                     : fmt::format("the {} is {} already", member, TextOf(state))};
+  }
+  const auto after = AskUntilGranted(hub, wish, timeout);
+  HW_TRY(after);
+  fmt::print("The {} is {}.\n", member, TextOf(state));
+  if (state != Quarantine::ORDERED) PrintWhatRemains(arguments, *after, wish);
+  return {};
+}
+
+Status RunQuarantine(const Arguments& arguments) {
+  return SetState(arguments, Quarantine::ORDERED);
+}
+
+Status RunRelease(const Arguments& arguments) {
+  return SetState(arguments, arguments.trust ? Quarantine::TRUSTED : Quarantine::NONE);
+}
+
+void AddOptions(const Command& command, Arguments& arguments) {
+  command.AddFolder(arguments.dir);
+  command.Add("--region", &arguments.region, "The region, or the site's region").Required();
+  command.Add("--site", &arguments.site, "Only this site, as `headwater members` names it")
+      .Notes(arguments.has_site);
+  command
+      .Add("--credentials", &arguments.credential,
+           "The default is the strongest in DIR/credentials")
+      .ShowAs("FILE");
+  command.AddTimeout(arguments.timeout_s);
+}
+
+}  // namespace
+
+void AddQuarantine(CommandLine& line) {
+  auto [quarantine, quarantined] =
+      line.Add("quarantine", RunQuarantine, "Stop counting the work of a site or a region",
+               "my-run --region north --site oslo");
+  AddOptions(quarantine, quarantined);
+  auto [release, released] =
+      line.Add("release", RunRelease, "Count the work of a quarantined site or region again",
+               "my-run --region north --site oslo");
+  AddOptions(release, released);
+}
+
+}  // namespace headwater
