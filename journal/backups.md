@@ -15,6 +15,8 @@ refused every site whose checkpoint was newer. An export needed no stop, but los
 
 The cost is that all bytes pass through one machine. At 200M values that machine spent 0.9 s of CPU on a GB, so at 13B it needs about 90 s of one core.
 
+A test that kills the hub in the middle of a backup failed every time. A restarted stripe had not yet heard of any version, and answered that the version was gone, so the command gave up. It now answers that it hasn't come that far.
+
 ## S3
 
 We read about libcurl's signing, and built only rclone as a child process. With libcurl we would have written uploads in chunks, retries and XML ourselves, and the wheel

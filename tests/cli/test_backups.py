@@ -1,12 +1,32 @@
 """`headwater backup` on a run that goes on."""
 
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 from backups import STORED, back_up, digest_of_export, saved_in
 from command import BIN, eventually, objects, output, refusal
 from hubs import Hubs, SharingHubs
+
+CRAWLING_MBIT_S = 0.01  # A backup then takes over a minute.
+
+
+def set_budget(hubs, mbit_s):
+    output("budget", hubs.folder, "--region=north", "--mbit-s", mbit_s)
+    for machine in hubs.machines("north"):
+        hubs.logs(machine, f"has a budget of {mbit_s} ")
+
+
+def count_begun_files(process, folder):
+    """They have no names yet."""
+    with suppress(FileNotFoundError):
+        opened = Path(f"/proc/{process.pid}/fd").iterdir()
+        return sum(
+            folder in file.readlink().parents and file.is_file() and file.stat().st_size > 0
+            for file in opened
+        )
+    return 0
 
 
 @pytest.fixture
@@ -53,9 +73,7 @@ def test_a_backup_that_is_cut_off_or_finds_no_room_leaves_the_last_one_whole(hub
     assert "File too large" in hubs.log("full")
     assert [*target.iterdir()] == [Path(first.place)]
 
-    output("budget", hubs.folder, "--region=north", "--mbit-s=0.01")  # A backup takes minutes.
-    for machine in hubs.machines("north"):
-        hubs.logs(machine, "has a budget of 0.01")
+    set_budget(hubs, CRAWLING_MBIT_S)
     hubs.start("slow", *command)
     eventually(lambda: len([*target.iterdir()]) == 2)
     assert "another process is writing" in refusal(*command[1:])
@@ -66,6 +84,21 @@ def test_a_backup_that_is_cut_off_or_finds_no_room_leaves_the_last_one_whole(hub
 
     last = back_up(hubs.folder, target, "--local")
     assert {*target.iterdir()} == {Path(first.place), Path(last.place)}
+
+
+def test_a_backup_goes_on_from_where_it_was_when_its_hub_was_killed(hubs, tmp_path):
+    output("drain", hubs.folder)
+    hubs.kill("oslo")
+    calm, target = back_up(hubs.folder, tmp_path / "calm"), tmp_path / "backups"
+    set_budget(hubs, CRAWLING_MBIT_S)
+    options = ("--version", calm.version, "--timeout-s=120")
+    backup = hubs.start("backup", BIN / "headwater", "backup", hubs.folder, target, *options)
+    eventually(lambda: count_begun_files(backup, target) == 2)
+    hubs.kill(*hubs.machines("north"))
+    hubs.edit(f"budget_mbit_s = {CRAWLING_MBIT_S}", "budget_mbit_s = 100")
+    hubs.serve_all()
+    assert backup.wait(240) == 0, hubs.log("backup")
+    assert saved_in(hubs.log("backup"))[0].values == calm.values
 
 
 def test_backups_go_on_through_a_restart_and_only_the_newest_are_kept(hubs, tmp_path):

@@ -76,7 +76,11 @@ std::shared_ptr<const VersionSource::Recipe> VersionSource::FindHeld(std::uint64
 
 Result<std::shared_ptr<const VersionSource::Recipe>> VersionSource::Open(std::uint64_t version) {
   const StepBook& book = context_.book;
-  if (book.version() < version) return Gone(version);
+  // A stripe that has just started has yet to hear of any version.
+  if (book.version() < version) {
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("this hub hasn't reached version {} yet", version)};
+  }
   Recipe recipe{version, book.layout()};
   if (chain_.Rebuilds(version)) {
     for (const std::uint64_t checkpoint : chain_.Checkpoints()) {
