@@ -106,9 +106,9 @@ def test_a_device_that_trains_or_pauses_ends_with_the_regional_model(tmp_path, b
         step_until(lambda: len(device.site.receipts) > 5, host.step, device.step)
         rounds = len(host.site.receipts)
         step_until(lambda: len(host.site.receipts) > rounds + 6, host.step)  # They are summed up.
-        state = device.site._memory.on_device._packed.state
 
         def have_met():
+            state = device.site._memory.on_device._packed.state  # Each step swaps its buffer.
             ours = state.kept.float() + (0 if state.remainder is None else state.remainder)
             theirs = torch.cat(list(host.model))
             return (ours.flatten()[: len(theirs)].cpu() - theirs).abs().max() < 1e-5

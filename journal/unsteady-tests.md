@@ -1,0 +1,29 @@
+# Tests that failed now and then
+
+## The problem
+
+A run of CI at b81419c never ended: one of the 664 PyTorch tests hung, and nothing said which. Another run of that commit failed two tests.
+With thousands of tests on the real clock, each one must fail far less often than once in a thousand runs.
+
+## The hang
+
+Every test now has a time limit, after which it prints the stacks of all threads. That is pytest's own `faulthandler_timeout`, which also works inside native code.
+
+| Guess | Trial | Result |
+|---|---|---|
+| A pass never ends, and a loader's test waits for it | The loaders' tests, 720 times | No hang |
+| A join or a stop waits for ever | 914 runs with three joins each, and random stops | No hang |
+| `torchrun` or the Trainer hangs | Those tests, 440 times | No hang |
+| A loader's forked worker collects garbage that an earlier test has left | A fork and a full collection after each test | **It hung after five tests** |
+
+Those five tests leave a Gloo process group in a cycle of references. Its destructor waits for threads that a forked child lacks. The hang needs such a test, then a
+test with a worker in the same process, and a full collection in that worker's short life. So repeating one file could never show it.
+The suite now calls `gc.freeze()` in each forked child. We have no stack from the run that hung, so this cause is shown to be possible, and not proved.
+
+## Failures
+
+| Test | How often | Cause |
+|---|---|---|
+| A device ends with the regional model | 12 of 200 | The test held one of two buffers that each step swaps |
+| Every split moves the run as the whole model does | 1 of 4 | In one of its two runs, a site joined before the closing version |
+| A lossy path gives way to a relay | Once, and not in 60 repeats | Not proved. It allowed 15 s, which four lost handshakes use up, and 1 s for each parcel. In 128 runs the relay took over within 2 to 9.4 s |
