@@ -154,6 +154,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [changed-checks](changed-checks.md) | A second reading of the tests and checks that were replaced |
 | [loosened-checks](loosened-checks.md) | Checks that were weakened after a failure, and which are strict again |
 | [quicker-ci](quicker-ci.md) | Where CI and the tests waited, and making every test able to fail |
+| [unsteady-tests](unsteady-tests.md) | A hang in CI, and tests that failed now and then |
 | [separate-machines](separate-machines.md) | The lab on up to 1,000 machines |
 | [manual](manual.md) | Cutting the manual to twelve pages, and generating its figures |
 | [many-ranks](many-ranks.md) | What thousands of ranks cost a head, and the limits at 400B values |
