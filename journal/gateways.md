@@ -25,4 +25,7 @@ The hub's own address stays as the last resort, since a site may list only the h
 The same trial now makes all 50 steps with two stripes, and logs "connected" once. With a port missing, the site names that stripe once in two minutes of dialing.
 The hub still logs each of those attempts, about one a second.
 
+After a machine of two stripes and a spare was killed, such a site was connected again in 2.2 s, of which 2 s is `takeover_s`. If the hub's own addresses were silent
+and the head was lost, it took 2.6 s. Those are single runs on a busy machine.
+
 The first version hung a test whose hub gave no name: the search waited out a silent address. A machine that gives no name now counts as the one at that address.

@@ -26,8 +26,11 @@ already decided, and an empty manifest has index 0, so the leader would have pas
 Sites keep the name `headwater/5`, and hubs have `headwater-hubs/5`. Commands speak the sites' protocol, so `status` can ask both sides of a change between hubs.
 A listener used to answer an unknown name with a TLS alert, which has no text. It now finishes the handshake, and refuses with its own numbers.
 
+A trial with a second build of hub protocol 6: with one of three hubs upgraded, `status` said "advancing" and named both sides. After all three, the old site went on with no restart.
+
 ## The commit
 
 A definition on the compiler's command line would defeat the cache, and a file in a library would link every test again at each commit.
 So one generated file belongs to the `headwater` program alone, and `main` hands the name down. `git archive` fills the commit into the script that writes that file.
+A new commit then costs one tiny object and one link, 3 s on a busy machine.
 The price is that a site's library doesn't know its commit. A wheel's `headwater --version` does.

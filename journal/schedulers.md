@@ -29,6 +29,7 @@ Each machine has a StatefulSet and a Service of its own, so no script works out 
 |---|---|
 | Helm 4.2 against the API server and controllers of Kubernetes 1.34, with the `restricted` pod policy and the pods' readiness set by hand | Pods were admitted, a second eviction was refused, and a new image restarted nothing |
 | Loading the ConfigMap's file after `cap` | Helm wrote `caps` as a table, which hubs refuse. The chart now writes it inline, and a test holds that |
+| Buildah on a `git archive`, with a base from `debootstrap` | The image named its commit. It served as user 7400 from a read-only mount, and `begin` took 0.25 s |
 | Slurm 22.05 on one node, with a hub whose limit was 6 minutes | The hub got SIGTERM after 53 s, stopped cleanly, and served again from version 705 in the requeued job |
 
 With five voters, an eviction while another pod is pending needs no operator. With three of five down at once, one of them with an empty volume, a rebooted one still needs `vouch`.

@@ -68,12 +68,20 @@ void FindLeader(const Picture& picture, Diagnosis& found) {
   if (best != nullptr) found.leader = NameOf(picture, best->leader());
 }
 
+bool SpeakAlike(const HubSummary& one, const HubSummary& other) {
+  return !one.has_build() || !other.has_build() ||
+         one.build().hub_protocol() == other.build().hub_protocol();
+}
+
 void AddUp(const Picture& picture, Diagnosis& found) {
+  const auto leader = std::ranges::find_if(
+      picture.regions(), [&](const Region& region) { return region.name() == found.leader; });
   for (const Region& region : picture.regions()) {
     found.replicas += region.replica() ? 1 : 0;
     if (!region.has_hub()) continue;
     const HubSummary& hub = region.hub();
-    found.voting += hub.voting() ? 1 : 0;
+    if (leader == picture.regions().end() || SpeakAlike(hub, leader->hub()))
+      found.voting += hub.voting() ? 1 : 0;
     found.working_sites += WorkingSites(hub.site_counts());
     found.trained_tokens_s += hub.trained_tokens_s();
     if (hub.has_chosen_version()) {
@@ -220,6 +228,7 @@ void NoteLinks(const Picture& picture, const HubSummary& hub, std::vector<std::s
     if (std::cmp_greater_equal(id, picture.regions_size())) continue;
     // A hub that lacks a stripe has no paths at all, and its own note says why.
     const Region& other = picture.regions(static_cast<int>(id));
+    if (!SpeakAlike(hub, other.hub())) continue;
     if (other.has_hub() && std::cmp_greater_equal(StripesUp(other.hub()), picture.stripes())) {
       cut.push_back(other.name());
     }

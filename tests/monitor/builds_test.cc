@@ -46,6 +46,7 @@ TEST_F(Builds, AnotherHubProtocolIsNamed) {
   for (const int id : {0, 1, 2}) Hub(id).mutable_build()->set_hub_protocol(id == 2 ? 8 : 7);
   Hub(2).clear_leader();
   EXPECT_EQ(Diagnose(picture_).state, "advancing");
+  EXPECT_EQ(Diagnose(picture_).voting, 2);
   EXPECT_THAT(Diagnose(picture_).notes,
               Contains(Field(&Note::text, HasSubstr("7 at r0, r1, but 8 at r2"))));
 
