@@ -11,7 +11,7 @@ leastVoters: 5
 
 # The Secret with each region's hub-REGION.pem. The default is the release's name.
 secret: ""
-# A claim with what `headwater init --from` wrote beside the cluster file. Every pod reads it.
+# A claim with what `init --from` or `--from-backup` wrote beside the cluster file. Every pod reads it.
 startClaim: ""
 
 # For each machine. `headwater plan` gives the sizes.
