@@ -9,6 +9,7 @@ import sys
 import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from typing import Any
 
 from machines import Machines, seconds_until
 from measuring import ROOT
@@ -17,22 +18,34 @@ sys.path.insert(0, str(ROOT / "python"))
 import headwater
 
 REPEATS = 3
+CLOSING_S = 20  # For the closing version, after which the newest stays in memory.
 
 
 def peak_mb() -> float:
     return int(Path("/proc/self/status").read_text().split("VmHWM:")[1].split()[0]) / 1e3
 
 
+def model_for(version: headwater.HeldVersion) -> Any:
+    import headwater.pytorch.loading  # noqa: F401  Its first import isn't timed.
+    import torch
+
+    model = torch.nn.Module()
+    for tensor in version.tensors:
+        *path, name = tensor.name.split(".")
+        owner = model
+        for word in path:
+            owner.add_module(word, getattr(owner, word, torch.nn.Module()))
+            owner = getattr(owner, word)
+        setattr(owner, name, torch.nn.Parameter(torch.ones(tensor.shape)))
+    return model
+
+
 def read(hub: str, credential: Path, number: int, way: str) -> tuple[float, float]:
     """The seconds, and the MB by which the process's peak grows."""
     version = headwater.Reader(hub, credential).hold(number)
-    if way == "load_into":
-        import torch
-
-        model = torch.nn.ParameterDict({x.name: torch.ones(x.shape) for x in version.tensors})
-        __import__("headwater.pytorch.loading")
+    model = model_for(version) if way == "load_into" else None
     before, began = peak_mb(), time.monotonic()
-    if way == "load_into":
+    if model is not None:
         version.load_into(model)
     else:
         sum(1 for _ in getattr(version, way)())
@@ -51,6 +64,7 @@ def time_reader(options: argparse.Namespace, values: int) -> None:
         seconds_until(lambda: (run.status(0).get("version") or 0) > options.steps)
         run.kill("site")
         run.ask(0, "drain").check_returncode()
+        time.sleep(CLOSING_S)
         for age, number in {"newest": run.status(0)["version"], "past": options.steps}.items():
             for way in options.ways:
                 found = []
@@ -94,7 +108,7 @@ def main() -> None:
     )
     parser.add_argument("--stripes", type=int, default=1)
     parser.add_argument(
-        "--steps", type=int, default=16, help="between the past version and its checkpoint"
+        "--steps", type=int, default=8, help="between the past version and its checkpoint"
     )
     parser.add_argument("--versions", type=int, nargs="*", default=[1000, 600_000])
     parser.add_argument("--bin", type=Path, default=ROOT / "build/bin", help="the built programs")
