@@ -8,7 +8,7 @@ find_package(spdlog REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
-# Debian's libspdlog has parts of an older fmt, whose "{:?}" aborts on text that ends in half a
+# Debian's libspdlog has its own parts of fmt, whose "{:?}" aborts on text that ends in half a
 # character. The loader takes each function from the first library that has it.
 add_link_options("LINKER:--push-state,--no-as-needed,$<TARGET_LINKER_FILE:fmt::fmt>,--pop-state")
 

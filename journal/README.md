@@ -138,6 +138,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [credentials](credentials.md) | Renewing and revoking credentials |
 | [status](status.md) | Seeing a whole run from one hub |
 | [run-health](run-health.md) | The loss, outliers and spikes |
+| [evaluation](evaluation.md) | Holding versions for readers, their figures, and curves |
 | [changing-a-run](changing-a-run.md) | Changing budgets and regions while a run goes on |
 | [stopping](stopping.md) | Stopping a hub without loss |
 | [true-commands](true-commands.md) | Exports, drains and removals that report what happened |

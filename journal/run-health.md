@@ -45,7 +45,7 @@ nine tenths of the tokens look sound.
 - Nine tenths lets one broken site of 96 pass, which can't ruin a run under the size limit. One of 9 doesn't pass.
 
 Showing the plain mean by tokens was turned down: one site's loss of 10,000 would hide the curve. The figure is labelled instead.
-Only an evaluator can give a version's real loss. Its figures would be one more reason for `Doubt`, or stronger evidence.
+Only an evaluator can give a version's real loss. [Its figures](evaluation.md) are stronger evidence.
 
 One of nine sites flips its gradients from step 100 of 400. One run each:
 

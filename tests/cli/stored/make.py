@@ -16,6 +16,7 @@ HERE = Path(__file__).resolve().parent
 sys.path[:0] = [str(HERE.parents[1] / "python"), str(HERE.parents[2] / "python")]
 
 import numpy as np  # noqa: E402
+from command import call  # noqa: E402
 from headwater import ArraySite  # noqa: E402
 from local_run import REGIONS, LocalRun, headwater_command, step_until  # noqa: E402
 from readers import reader_of  # noqa: E402
@@ -63,7 +64,7 @@ def main(name):
                 version.report({"loss": 2.5})
             for command in ("quarantine", "release"):
                 headwater_command(command, run.folder, "--region=north", "--site=site-0")
-            headwater_command("pin", run.folder, "3")
+            call("pin", run.folder, "3")  # It fails if `keep_every_tokens` has pinned that one.
             headwater_command("restore", run.folder, "3", "--rewind")
             train(run, 4)
         kept, other = (run.folder / "data" / region for region in REGIONS)
