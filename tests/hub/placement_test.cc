@@ -449,7 +449,8 @@ TEST_F(NewWorker, GivesWayIfItsDiskFails) {
 // Machine 0 comes back while machine 1 has been at work in its place.
 class ReturningHead : public testing::Test {
  protected:
-  ReturningHead() {
+  explicit ReturningHead(StripeSet warm = {}) {
+    spare_.OnCopies({.warm = warm});
     spare_.OnLost(0);
     while (!spare_.stance().claim) spare_.Advance(now_ += kStep);
     spare_.OnWork(true);
@@ -492,6 +493,30 @@ TEST_F(ReturningHead, TakesItsStripeBackFromASpareThatGetsNowhere) {
   Run(Placement::kBackoff * 2s);
   EXPECT_TRUE(head_.settled());
   EXPECT_FALSE(spare_.stance().claim);
+}
+
+class ReturningHeadOfAWarmSpare : public ReturningHead {
+ protected:
+  ReturningHeadOfAWarmSpare() : ReturningHead(StripeSet().set(0)) {}
+};
+
+TEST_F(ReturningHeadOfAWarmSpare, WaitsWhileALargeStripeLoads) {
+  Run(2min);
+  spare_.RaiseIncarnation(8);
+  Run(1s);
+  EXPECT_EQ(spare_.HolderOf(0), 1);
+  EXPECT_TRUE(head_.stance().willing);
+}
+
+TEST_F(ReturningHeadOfAWarmSpare, TakesItsStripeBackOnceTheRunNeedsItsVote) {
+  spare_.OnOtherReplicas({});
+  Run(1s);
+  EXPECT_EQ(spare_.HolderOf(0), 0);
+}
+
+TEST_F(ReturningHeadOfAWarmSpare, TakesItsStripeBackInTheEnd) {
+  Run(5min);
+  EXPECT_EQ(spare_.HolderOf(0), 0);
 }
 
 TEST(Placement, ASlowHeadStaysUnlessItsSpareIsWarmAndQuickerAndCouldRecover) {

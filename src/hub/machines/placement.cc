@@ -54,9 +54,11 @@ bool Placement::HoldsOn() const {
 
 // So does a new head, whose rounds would be lost too. But the old head's disk has promises that
 // can't be lent, so it waits only while the other regions make up for its vote, and not for long.
+// A spare with a warm copy has only to load it. That takes minutes for a large stripe, and the old
+// head would take as long.
 bool Placement::TakesOver() const {
-  return claim_ == Claim() && at_work_ && replicas_.voting &&
-         clock_.now() - claimed_at_ < kBackoff * rules_.takeover;
+  const Duration patience = (claimed_warm_ ? kBackoff : 1) * kBackoff * rules_.takeover;
+  return claim_ == Claim() && at_work_ && replicas_.voting && clock_.now() - claimed_at_ < patience;
 }
 
 bool Placement::AwaitsNewHead() const {
@@ -314,6 +316,7 @@ Claimed Placement::claimed() const {
 void Placement::Become(std::optional<Claim> claim) {
   claim_ = claim;
   claimed_at_ = clock_.now();
+  claimed_warm_ = claim && warm_[claim->stripe];
   superseded_at_.reset();
   isolated_at_.reset();
   scouted_.reset();

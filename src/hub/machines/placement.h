@@ -167,6 +167,7 @@ class Placement {
   bool at_work_ = false;
   bool vacates_ = false;
   Duration claimed_at_{};
+  bool claimed_warm_ = false;
   std::optional<Duration> superseded_at_;  // While it listens.
 
   AwakeClock clock_;  // Of all times below.
