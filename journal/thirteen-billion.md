@@ -123,3 +123,5 @@ One machine can't answer that: the three hubs and their sites need 1,950 GB of m
 
 A pilot comes first, with a sixteenth of the stripes at their full size, which still needs 120 GB. Its questions are how few machines the sites can have
 before their links alone break P6's limit, and whether the copies fit the disks.
+
+The pilot broke P6, on spares of 3 cores that were full. A second pilot asks whether spares of 8 cores and stripes of 4 are enough, before a thousand cores are spent on the answer.

@@ -12,6 +12,8 @@ namespace headwater::lab {
 namespace {
 
 constexpr std::chrono::seconds kHubTimeout{3};
+// The stripes of a large model share the observer's link, and one may get little of it.
+constexpr std::chrono::seconds kTimeoutForTheOnlySnapshot{30};
 constexpr int kTriesForTheOnlySnapshot = 10;
 
 struct Options {
@@ -37,9 +39,9 @@ void Declare(CLI::App& app, Options& options) {
 }
 
 // The hub may start later than its observer.
-Result<std::unique_ptr<Reader>> AwaitHub(const Options& options) {
+Result<std::unique_ptr<Reader>> AwaitHub(const Options& options, std::chrono::seconds timeout) {
   while (true) {
-    auto reader = Reader::Open(options.hub, kHubTimeout);
+    auto reader = Reader::Open(options.hub, timeout);
     if (reader.ok() || reader.error().code != ErrorCode::kUnavailable || StopSignalled()) {
       return reader;
     }
@@ -49,7 +51,8 @@ Result<std::unique_ptr<Reader>> AwaitHub(const Options& options) {
 
 // On its own connection, so that a slow transfer doesn't delay the polls.
 Status SaveSnapshots(const Options& options, const Record& record) {
-  const auto reader = AwaitHub(options);
+  const auto reader =
+      AwaitHub(options, options.snapshots.every_s < 0 ? kTimeoutForTheOnlySnapshot : kHubTimeout);
   HW_TRY(reader);
   Snapshots snapshots(options.snapshots, record);
   while (!StopSignalled()) {
@@ -74,7 +77,7 @@ Status Run(const Options& options) {
     return LookUp(ids, **reader, *record);
   }
 
-  const auto reader = AwaitHub(options);
+  const auto reader = AwaitHub(options, kHubTimeout);
   if (StopSignalled()) return {};
   HW_TRY(reader);
   auto saving = std::async(std::launch::async, [&] {
