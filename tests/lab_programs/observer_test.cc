@@ -34,6 +34,17 @@ struct FakeReader : Reader {
     return delta == DeltaId{2, 1, 57} ? Verdict::kApplied : Verdict::kRefusedClosed;
   }
   Result<std::string> StatusJson() override { return std::string(R"({"leader": "oslo"})"); }
+  Result<std::unique_ptr<HeldVersion>> Hold(std::optional<std::uint64_t> /*number*/) override {
+    return Unused();
+  }
+  Result<std::unique_ptr<HeldVersion>> HoldNext(std::uint64_t /*last*/) override {
+    return Unused();
+  }
+  Status Report(std::uint64_t /*version*/, const Figures& /*figures*/,
+                const std::function<bool()>& /*give_up*/) override {
+    return Unused();
+  }
+  static Error Unused() { return {ErrorCode::kInvalid, "the observer doesn't call this"}; }
 
   bool up = true;
   Version version{2};
