@@ -127,6 +127,7 @@ class Rank final : HubLink::Handler {
   [[nodiscard]] const StripeParts& parts() const override { return recording_.parts; }
   [[nodiscard]] bool TakesModel(std::size_t /*part*/) const override { return true; }
   void OnSent(std::uint64_t /*done_bytes*/, std::uint64_t /*total_bytes*/) override {}
+  void OnConnected() override {}
   void OnDisconnect(const Error& error, bool /*for_good*/) override {
     if (version_) spdlog::warn("site {} lost the hub: {}", hello_.name(), error.message);
   }
