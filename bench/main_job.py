@@ -8,12 +8,15 @@ A form is one of these, or a commit of this repository, which is built first and
   stripes   no limit inside regions, and hubs of 12 machines
   faults    as plain, while sites die and the leader crashes
   bad-day   as plain, with all of halvard-faults.toml in 100 s, and one hub machine lost for good
+  broken    as plain, with one broken site in each region: flipped, random or corrupt gradients
+  absent    as plain, without those sites
   thin      as plain, on links a tenth as wide, as for a model ten times as large
 
 Each run needs 32 idle cores.
 """
 
 import argparse
+import itertools
 import json
 import shutil
 import statistics
@@ -37,6 +40,8 @@ FORMS = {
     "stripes": ("--stop-at-loss", STRIPES),
     "faults": ("--stop-at-loss", f"--scenario={ROOT}/scenarios/halvard-faults.toml"),
     "bad-day": ("--stop-at-loss",),
+    "broken": ("--stop-at-loss",),
+    "absent": ("--stop-at-loss",),
     "thin": ("--stop-at-loss", "--set=wan.mbit_s=0.77"),
 }
 # Earlier commits can't stop at the target. These lengths take them past it.
@@ -51,6 +56,30 @@ def bad_day() -> Document:
         region["spares"] = 1
     scenario["event"].append({"at_s": 55, "do": "pause", "target": ["stripe:oslo/0"]})
     return scenario
+
+
+def broken() -> Document:
+    scenario = read_toml(ROOT / "scenarios/halvard.toml")
+    scenario["event"] = [
+        {
+            "at_s": 0,
+            "do": "break",
+            "value": fault,
+            "target": [f"site:{region['name']}/{region['sites'] - 1}"],
+        }
+        for region, fault in zip(scenario["region"], itertools.cycle(("flip", "random", "corrupt")))
+    ]
+    return scenario
+
+
+def absent() -> Document:
+    scenario = read_toml(ROOT / "scenarios/halvard.toml")
+    for region in scenario["region"]:
+        region["sites"] -= 1
+    return scenario
+
+
+SCENARIOS = {"bad-day": bad_day, "broken": broken, "absent": absent}
 
 
 @dataclass(frozen=True)
@@ -78,10 +107,10 @@ class Form:
         options = [*FORMS.get(self.name, ()), f"--set=seed={seed}", f"--out={self.folder(seed)}"]
         if self.name in DURATION_S:
             options.append(f"--set=duration_s={DURATION_S[self.name]}")
-        if self.name == "bad-day":
+        if self.name in SCENARIOS:
             self.out.mkdir(parents=True, exist_ok=True)
-            (self.out / "bad-day.toml").write_text(toml_of(bad_day()))
-            options.append(f"--scenario={self.out}/bad-day.toml")
+            (self.out / f"{self.name}.toml").write_text(toml_of(SCENARIOS[self.name]()))
+            options.append(f"--scenario={self.out}/{self.name}.toml")
         command = [f"{self.checkout}/bench/time-to-loss", *options]
         subprocess.run(command, cwd=self.checkout, stdout=sys.stderr, check=False)
 

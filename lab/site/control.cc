@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <fstream>
+#include <map>
 
 #include "record/record.h"
 
@@ -12,8 +13,13 @@ Result<Control> ReadControl(const std::string& file) {
   Control control;
   std::ifstream in(file);
   if (!in) return control;
-  const Error malformed{ErrorCode::kInvalid,
-                        file + R"( must look like {"slow": 2.0, "poison": "nan" or "huge"})"};
+  const Error malformed{
+      ErrorCode::kInvalid,
+      file + R"( must look like {"slow": 2.0, "poison": "nan" or "huge", "broken": "flip"})"};
+  const std::map<std::string, Break> breaks{{"flip", Break::kFlip},
+                                            {"random", Break::kRandom},
+                                            {"corrupt", Break::kCorrupt},
+                                            {"garbage", Break::kGarbage}};
   const Json orders = Json::parse(in, nullptr, false);
   if (!orders.is_object()) return malformed;
   for (const auto& [key, value] : orders.items()) {
@@ -21,6 +27,8 @@ Result<Control> ReadControl(const std::string& file) {
       control.slow = value;
     } else if (key == "poison" && (value == "nan" || value == "huge")) {
       control.poison = value == "nan" ? Poison::kNan : Poison::kHuge;
+    } else if (key == "broken" && value.is_string() && breaks.contains(value)) {
+      control.broken = breaks.at(value);
     } else if (!value.is_null()) {
       return malformed;
     }

@@ -9,10 +9,13 @@
 namespace headwater::lab {
 
 enum class Poison { kNone, kNan, kHuge };
+// What is wrong with its gradients, or for the last, with its text.
+enum class Break { kNone, kFlip, kRandom, kCorrupt, kGarbage };
 
 struct Control {
   double slow = 1;
   Poison poison = Poison::kNone;
+  Break broken = Break::kNone;
 };
 
 // A missing file orders nothing.

@@ -1,3 +1,5 @@
+#include <algorithm>
+#include <array>
 #include <utility>
 
 #include "base/try.h"
@@ -10,6 +12,14 @@ namespace {
 
 // As real loops do, skip a batch whose loss is absurd: its gradient would ruin the moments.
 constexpr float kAbsurdLoss = 20;
+constexpr std::size_t kFactors = 1U << 16U;
+
+// What a broken site multiplies a value of its gradient by.
+float FactorOf(Break broken, Random& random) {
+  if (broken == Break::kFlip) return -1;
+  if (broken == Break::kRandom) return random.Below(2) == 0 ? 1 : -1;
+  return random.Below(100) == 0 ? 1e4F * random.Normal() : 1;
+}
 
 class LanguageModel : public Workload {
  public:
@@ -27,15 +37,16 @@ class LanguageModel : public Workload {
   [[nodiscard]] std::vector<TensorSpec> tensors() const override { return architecture_.tensors(); }
   std::span<float> weights() override { return weights_; }
 
-  void Prepare() override {
-    loss_ = network_.Forward(weights_, corpus_.TrainingBatch(data_, random_));
+  void Prepare(Break broken) override {
+    loss_ = network_.Forward(
+        weights_, broken == Break::kGarbage ? Garbage() : corpus_.TrainingBatch(data_, random_));
   }
 
   Json Update(const StepContext& context) override {
     rate_ = 0;
     if (!context.poisoned && loss_ < kAbsurdLoss) {
       rate_ = schedule_.RateAt(context.run_step);
-      network_.Backward(weights_, optimizer_.Step(rate_, weights_));
+      network_.Backward(weights_, Spoiled(context.broken, optimizer_.Step(rate_, weights_)));
     }
     return {{"loss", loss_}};
   }
@@ -43,6 +54,30 @@ class LanguageModel : public Workload {
   [[nodiscard]] float decay() const override { return static_cast<float>(rate_ * kWeightDecay); }
 
  private:
+  Batch Garbage() {
+    std::ranges::generate(garbage_,
+                          [this] { return static_cast<char>(random_.Below(kVocabulary)); });
+    Batch batch;
+    for (std::size_t at = 0; at < batch.size(); ++at) {
+      batch.at(at) = {&garbage_.at(at), kContextBytes + 1};
+    }
+    return batch;
+  }
+
+  GradientSink Spoiled(Break broken, GradientSink sink) {
+    if (broken == Break::kNone || broken == Break::kGarbage) return sink;
+    // Fresh dice for each value would take longer than the step.
+    std::vector<float> factors(kFactors + kTileValues);
+    std::ranges::generate(factors, [&] { return FactorOf(broken, random_); });
+    return [this, factors = std::move(factors), sink = std::move(sink)](std::size_t first,
+                                                                        const float* gradient) {
+      alignas(64) std::array<float, kTileValues> spoiled{};
+      std::transform(gradient, gradient + kTileValues, &factors[random_.Below(kFactors)],
+                     spoiled.begin(), std::multiplies());
+      sink(first, spoiled.data());
+    };
+  }
+
   Architecture architecture_;
   Corpus corpus_;
   DataShare data_;
@@ -51,6 +86,7 @@ class LanguageModel : public Workload {
   Floats weights_;
   Network network_;
   AdamW optimizer_;
+  std::array<char, kBatchTokens + kContextBytes> garbage_{};
   float loss_ = 0;
   double rate_ = 0;
 };

@@ -114,14 +114,15 @@ class TrainingLoop {
     const bool poisoned = control->poison != Poison::kNone;
     const double nominal_s = settings_.step_ms / 1000 * settings_.slowdown * control->slow;
 
-    workload_.Prepare();
+    workload_.Prepare(control->broken);
     std::this_thread::sleep_until(began + FromSeconds(nominal_s * kReadOnlyShare));
     const Instant asked = Clock::now();
     site_.BeforeUpdate();
     const Duration waited = Clock::now() - asked;
 
     run_step_ = std::max(run_step_, site_.progress().steps);
-    Json line = workload_.Update({run_step_++, state_.CountStep(site_steps), poisoned});
+    Json line =
+        workload_.Update({run_step_++, state_.CountStep(site_steps), poisoned, control->broken});
     Spoil(control->poison, workload_.weights());
     std::this_thread::sleep_until(began + waited + FromSeconds(nominal_s));
 

@@ -8,6 +8,7 @@
 
 #include "headwater/result.h"
 #include "record/record.h"
+#include "site/control.h"
 #include "site/settings.h"
 
 namespace headwater::lab {
@@ -16,6 +17,7 @@ struct StepContext {
   double run_step = 0;          // How far the run's schedule has come.
   std::uint64_t site_step = 0;  // This site's earlier steps, across restarts.
   bool poisoned = false;
+  Break broken = Break::kNone;
 };
 
 class Workload {
@@ -29,7 +31,7 @@ class Workload {
   [[nodiscard]] virtual std::uint64_t marks() const { return 0; }
 
   // The part of a step that only reads the weights.
-  virtual void Prepare() {}
+  virtual void Prepare(Break /*broken*/) {}
   // The part that writes them. Returns fields for the step's line of the record.
   virtual Json Update(const StepContext& context) = 0;
   // The share of every weight that the last Update's weight decay took.

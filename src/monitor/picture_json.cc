@@ -76,7 +76,8 @@ void AddSites(const proto::HubSummary& hub, Json& json) {
                      {"state", kSiteStates.at(site.state())},
                      {"reason", site.reason()},
                      {"tokens", site.tokens()},
-                     {"refused_tokens", site.refused_tokens()}});
+                     {"refused_tokens", site.refused_tokens()},
+                     {"agreement", site.has_agreement() ? Json(site.agreement()) : Json()}});
     sites.back().update(HealthJson(site));
   }
 }

@@ -137,6 +137,7 @@ void AddSites(const RegionStatus& region, proto::HubSummary& hub) {
     added.set_refused_tokens(site.refused_tokens);
     if (site.loss) added.set_loss(*site.loss);
     added.set_size(site.size);
+    if (site.agreement) added.set_agreement(*site.agreement);
     // Those that have gone matter only while no other has taken their place.
     const bool gone = added.state() == SiteSummary::REMOVED;
     if (site.batches.empty() || (gone && WorkingSites(hub.site_counts()) > 0)) continue;

@@ -20,6 +20,7 @@
 #include "work/outage.h"
 #include "work/quarantine.h"
 #include "work/say.h"
+#include "work/swatch.h"
 
 namespace headwater {
 namespace data {
@@ -54,7 +55,8 @@ struct SealedDelta {
   // What it took out of A, for the prediction: the work without the pieces' noise.
   std::vector<Blob> changes;
   double squares = 0;    // Of the parameters' work.
-  double alignment = 0;  // As in proto::Drift. The global tier fills it in.
+  double alignment = 0;  // As in proto::Drift. The global tier fills in these two.
+  proto::Patches patches{};
 };
 
 // One stripe of the weights that are offered as version 0.
@@ -84,6 +86,7 @@ struct RunView {
   std::shared_ptr<const data::Positions> positions;
   std::shared_ptr<const std::vector<proto::DataRecall>> recalls;  // As in proto::Agenda.
   std::shared_ptr<const Quarantines> quarantines;
+  std::shared_ptr<const ForeignWork> foreign_work;  // In the version that was adopted last.
 
   bool operator==(const RunView&) const = default;
 };
@@ -108,6 +111,7 @@ struct RegionView {
   std::vector<Version> unvouched;
   std::vector<TensorSpec> offered_constants;        // See RunView::constants.
   std::shared_ptr<const proto::DataDemand> demand;  // Null if it has no part in any data set.
+  std::shared_ptr<const proto::QuarantineList> quarantines;  // As Ward::wishes.
 };
 
 // At the head. Calls come from the hub's control thread, and none waits for a pass over a vector.

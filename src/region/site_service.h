@@ -28,6 +28,7 @@ struct SiteStatus {
   float size = 0;
   std::vector<std::uint32_t> batches;
   std::optional<double> doubted_tokens_s;  // What it claims, if that needs an operator's eye.
+  std::optional<float> agreement;          // As in Evidence.
 };
 
 struct RegionStatus {

@@ -46,11 +46,13 @@ struct Squares {
   bool finite = true;
   double parameters = 0;
   double buffers = 0;
+  proto::Patches patches{};
 
   Squares& operator+=(const Squares& other) {
     finite = finite && other.finite;
     parameters += other.parameters;
     buffers += other.buffers;
+    patches.MergeFrom(other.patches);
     return *this;
   }
 };

@@ -200,6 +200,11 @@ def poison_reaches_the_model(record):
     record.marks[-1] = float("nan")
 
 
+@caught_by("sound_sites_keep_their_share")
+def a_sound_site_is_quarantined(record):
+    only(region(record, "oslo")[0], "receipt")[-1]["refusal"] = "the hub has quarantined the site"
+
+
 def add_to_matrices(record, times):
     replay = Replay(record, snapshot_version(record))
     delta = max(replay.deltas.keys() - replay.unjudged(), key=replay.factors.get)

@@ -8,6 +8,9 @@ import time
 from pathlib import Path
 
 import pytest
+from headwater_lab.checks import naming
+from headwater_lab.records.folder import RunFolder
+from headwater_lab.records.record import Record
 from lab_testing import LAB, SCENARIOS, SMOKE, lab, passing_report
 
 
@@ -33,6 +36,23 @@ def test_single_stripes_fail_and_spares_take_over(tmp_path):
     logs = "".join(log.read_text() for log in (tmp_path / "logs").glob("hub-oslo.[34].log"))
     assert "holding stripe 0" in logs
     assert "holding stripe 1" in logs
+
+
+def test_only_broken_sites_may_be_named_and_all_of_them_must_be(tmp_path):
+    """How soon hubs name them depends on the machine's speed, so the namings here are forged."""
+    passing_report(
+        tmp_path, "run", SCENARIOS / "broken.toml", "--set=duration_s=8", "--set=expect={}"
+    )
+    record = Record.load(RunFolder(tmp_path))
+    lines_of = {site.member: lines for site, lines in record.sites.items()}
+    for lines in lines_of.values():
+        lines.clear()
+    named = {"event": "receipt", "t": record.begin + 4, "refusal": "it is quarantined"}
+    for site in ("oslo-7", "lima-3"):
+        assert naming.versions_to_name(record) is None
+        lines_of[site].append(named)
+    assert naming.versions_to_name(record) <= len(record.work_times)
+    assert not list(naming.sound_sites_keep_their_share(record))
 
 
 @pytest.mark.parametrize("options", [["--stripes=1"], []], ids=["one process", "stripes"])

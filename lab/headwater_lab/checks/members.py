@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from headwater_lab.checks.naming import tells_of_quarantine
 from headwater_lab.records import spans
 from headwater_lab.records.record import Record, only
 from headwater_lab.scenarios.scenario import Region, Site
@@ -75,7 +76,8 @@ def slow_sites_kept(record: Record) -> Iterator[str]:
         for site in record.scenario.sites_of(region):
             healthy = spans.common(joined(record, site), record.history.training(site))
             for start, end in spans.common(healthy, hub_ran):
-                answered = (line["t"] for line in only(record.sites[site], "receipt"))
+                receipts = only(record.sites[site], "receipt")
+                answered = (line["t"] for line in receipts if not tells_of_quarantine(line))
                 back = min((t for t in answered if t > start), default=end)
                 later = (line for line in rounds if back + settle_s < line["t"] < end)
                 absent = (line for line in later if site.member not in line["members"])

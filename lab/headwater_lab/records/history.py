@@ -26,7 +26,8 @@ class Phase:
         return self.conditions.states[name] == RUNNING
 
     def trains(self, site: Site) -> bool:
-        return self.runs(site.name) and site.name not in self.conditions.poison
+        faults = (self.conditions.poison, self.conditions.broken)
+        return self.runs(site.name) and not any(site.name in sites for sites in faults)
 
     @cached_property
     def connected(self) -> set[Region]:
@@ -70,6 +71,9 @@ class History:
     def training(self, site: Site) -> list[Span]:
         return self.when(lambda phase: phase.trains(site))
 
+    def broken(self, site: Site) -> list[Span]:
+        return self.when(lambda phase: site.name in phase.conditions.broken)
+
     def connected(self, region: Region) -> list[Span]:
         return self.when(lambda phase: region in phase.connected)
 
@@ -78,7 +82,9 @@ class History:
 
 
 def _copy_of(now: Conditions) -> Conditions:
-    return Conditions(dict(now.states), now.links, now.cuts, dict(now.slow), dict(now.poison))
+    return Conditions(
+        dict(now.states), now.links, now.cuts, dict(now.slow), dict(now.poison), dict(now.broken)
+    )
 
 
 def _apply(line: Line, now: Conditions) -> bool:
@@ -88,7 +94,7 @@ def _apply(line: Line, now: Conditions) -> bool:
         now.links = [Link(**link) for link in line["links"]]
         now.cuts = {(a, b) for a, b in line["cuts"]}
     elif line["event"] == "control":
-        for key, table in (("slow", now.slow), ("poison", now.poison)):
+        for key, table in (("slow", now.slow), ("poison", now.poison), ("broken", now.broken)):
             table.pop(line["name"], None)
             if key in line:
                 table[line["name"]] = line[key]

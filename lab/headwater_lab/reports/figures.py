@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
+from headwater_lab.checks.naming import versions_to_name
 from headwater_lab.records import links, spans
 from headwater_lab.records.lines import Line
 from headwater_lab.records.record import Record, Update, first_seen, only
@@ -28,6 +29,7 @@ def figures_of(record: Record, target_loss: float | None) -> dict[str, Any]:
         "worst_region_goodput": worst_region_goodput,
         **_weights(record),
         "versions": len(record.work_times),
+        "versions_to_name": versions_to_name(record),
         "period_s": _quantiles(periods),
         "round_s": _quantiles(_round_times(record)),
         "intake_values_per_s": _intake(record),

@@ -20,7 +20,7 @@ STATES = {
     "connected": "hub connected",
     "cut": "hub without a majority",
     "paused": "paused",
-    "poisoned": "poisoned",
+    "poisoned": "poisoned or broken",
     "down": "down",
 }
 
@@ -133,7 +133,9 @@ def _site_layers(record: Record, site: Site, work: Layers) -> Layers:
     return {
         "waiting": [(record.begin, record.end)],
         **{style: spans.merged(steps) for style, steps in work.items()},
-        "poisoned": record.history.when(lambda phase: site.name in phase.conditions.poison),
+        "poisoned": record.history.when(
+            lambda phase: site.name in phase.conditions.poison | phase.conditions.broken
+        ),
     }
 
 

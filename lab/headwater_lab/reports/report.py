@@ -25,6 +25,7 @@ EXPECTATIONS = {
     "max_version_gap_s": ("max_version_gap_s", operator.le),
     "min_versions": ("versions", operator.ge),
     "max_final_loss": ("final_loss", operator.le),
+    "max_versions_to_name": ("versions_to_name", operator.le),
 }
 
 

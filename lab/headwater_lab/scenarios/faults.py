@@ -27,6 +27,7 @@ class Conditions:
     cuts: set[tuple[int, int]] = field(default_factory=set)  # (from, to).
     slow: dict[str, float] = field(default_factory=dict)
     poison: dict[str, str] = field(default_factory=dict)
+    broken: dict[str, str] = field(default_factory=dict)
 
 
 def resolve(scenario: Scenario, event: Event, leader: Region) -> Fault:
@@ -67,6 +68,8 @@ def conditions_under(scenario: Scenario, faults: Iterable[Fault]) -> Conditions:
             out.slow |= {name: out.slow.get(name, 1) * event.factor for name in sites}
         elif event.do == "poison":
             out.poison |= dict.fromkeys(sites, event.value)
+        elif event.do == "break":
+            out.broken |= dict.fromkeys(sites, event.value)
         elif event.do == "link":
             given = {key: getattr(event, key) for key in vars(out.links[0])}
             changes = {key: value for key, value in given.items() if value is not None}

@@ -63,6 +63,7 @@ EXPECT_KEYS = (
     "max_version_gap_s",
     "min_versions",
     "max_final_loss",
+    "max_versions_to_name",
 )
 EVENT_KEYS = {
     "kill": (),
@@ -77,10 +78,12 @@ EVENT_KEYS = {
     "link": ("mbit_s", "loss_percent", "detour_ms"),
     "slow": ("factor",),
     "poison": ("value",),
+    "break": ("value",),
 }
 EVENT_OPTIONS = sorted({key for keys in EVENT_KEYS.values() for key in keys})
 NETWORK_EVENTS = ("partition", "cut", "link")
-SITE_EVENTS = ("slow", "poison")
+SITE_EVENTS = ("slow", "poison", "break")
+BREAKS = ("flip", "random", "corrupt", "garbage")
 NUMBERED_TARGETS = ("site", "stripe", "spare")
 
 
@@ -280,6 +283,9 @@ def _event(table: Table, regions: Sequence[Region], sites: Sequence[Site], model
         table.refuse("mbit_s", "give the link's new mbit_s, loss_percent or detour_ms")
     if do in SITE_EVENTS and model.kind == "script":
         table.refuse("do", 'a script does not obey that; use kind = "lm" or "synthetic"')
+    if do == "break" and model.kind != "lm":
+        table.refuse("do", 'a synthetic site has no gradients to break; use kind = "lm"')
+    values = BREAKS if do == "break" else ("nan", "huge")
     written = table.texts("target", '["site:oslo/3"]')
     targets = tuple(one for target in written for one in _each_in_range(target))
     known = {site.name for site in sites} | {m.target for r in regions for m in r.machines}
@@ -299,7 +305,7 @@ def _event(table: Table, regions: Sequence[Region], sites: Sequence[Site], model
         loss_percent=table.optional_number("loss_percent", 0, 100),
         detour_ms=table.optional_number("detour_ms", 0, 2000),
         factor=table.number("factor", 0.01, 1000, None if do == "slow" else 1),
-        value=table.choice("value", ("nan", "huge"), "nan"),
+        value=table.choice("value", values, values[0]),
     )
 
 

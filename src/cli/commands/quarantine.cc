@@ -149,6 +149,7 @@ void AddQuarantine(CommandLine& line) {
       line.Add("release", RunRelease, "Count the work of a quarantined site or region again",
                "my-run --region north --site oslo");
   AddOptions(release, released);
+  release.Add("--trust", &released.trust, "No hub may quarantine it, until the next release");
 }
 
 }  // namespace headwater

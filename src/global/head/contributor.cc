@@ -12,6 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kMostReported = 8;
+constexpr std::uint64_t kMostVersionsToCompare = 2;
 // How long the others wait for a region's first round.
 constexpr Duration kTimeToStart = 5s;
 
@@ -80,7 +81,7 @@ bool Contributor::Advance(bool has_leader, const std::optional<Version>& exact,
     const std::optional<proto::TaskResult> result = reports_.TakeResult();
     if (!result) return adoption_ || adoption_is_due();
     if (holding_since_) holding_since_ = context_.now();
-    if (adoption_) FinishAdoption(*std::exchange(adoption_, std::nullopt));
+    if (adoption_) FinishAdoption(*std::exchange(adoption_, std::nullopt), *result);
     if (sealing_) FinishSeal(*std::exchange(sealing_, std::nullopt), *result);
   }
   situation_.open_base = region_.view().open_base;
@@ -145,8 +146,14 @@ void Contributor::BeginAdoption(const Candidate& candidate) {
   orders_.SetTask(std::move(task));
 }
 
-void Contributor::FinishAdoption(const Adoption& adoption) {
+void Contributor::FinishAdoption(const Adoption& adoption, const proto::TaskResult& result) {
   adopter_.Finish(adoption);
+  // A hub that catches up passes versions which say nothing of what its sites do now.
+  if (const VersionNumber version = adoption.target.version.number;
+      version + kMostVersionsToCompare >= run_.newest) {
+    run_.foreign_work = std::make_shared<ForeignWork>(other_regions_.In(version, result.patches()));
+    TellRegion();
+  }
   if (!adoption.dropped) return;
   context_.log.warn("dropped its work from version {}, and goes on from {}", adoption.dropped->base,
                     adoption.target.version.number);
@@ -161,6 +168,7 @@ void Contributor::BeginSeal() {
 }
 
 void Contributor::FinishSeal(const Sealing& sealing, const proto::TaskResult& result) {
+  other_regions_.OnSealed({context_.self, incarnation(), sealing.work.sequence}, result.patches());
   if (!result.diverged()) return sealer_.Finish(sealing, result, Announce(sealing.work));
   divergence_ = {divergence_.deltas + 1, sealing.work.base};
   context_.log.error(
@@ -221,6 +229,7 @@ void Contributor::Describe(proto::Report& report) const {
   report.set_idle(region.at_rest && (open_base || !region.open_base));
   report.set_awaited(region.awaited);
   report.set_has_sites(region.has_sites);
+  if (region.quarantines) *report.mutable_quarantines() = *region.quarantines;
   if (region.demand) *report.mutable_demand() = *region.demand;
   for (const proto::DeltaHeader& delta : outbox_.unjudged()) {
     if (report.deltas_size() < kMostReported) *report.add_deltas() = delta;

@@ -11,6 +11,7 @@
 #include "global/head/adopter.h"
 #include "global/head/data_desk.h"
 #include "global/head/long_work.h"
+#include "global/head/other_regions.h"
 #include "global/head/outbox.h"
 #include "global/head/sealer.h"
 #include "global/head/situation.h"
@@ -60,7 +61,7 @@ class Contributor {
   void TellOutlook();
   [[nodiscard]] bool more_to_seal() const;
   void BeginAdoption(const Candidate& candidate);
-  void FinishAdoption(const Adoption& adoption);
+  void FinishAdoption(const Adoption& adoption, const proto::TaskResult& result);
   void BeginSeal();
   void FinishSeal(const Sealing& sealing, const proto::TaskResult& result);
   void Withdraw(const ClosedDelta& work, proto::Judgement::Cause cause);
@@ -78,6 +79,7 @@ class Contributor {
   RunView run_;
   RunView told_;  // The last that the region got.
   Outbox outbox_;
+  OtherRegions other_regions_{context_};
   LongWork long_work_{context_, region_};
   Adopter adopter_{context_, situation_, region_, reports_, long_work_};
   Sealer sealer_{context_, situation_, region_, reports_, outbox_, adopter_, long_work_};

@@ -64,13 +64,19 @@ void RegionWork::OnTask(const proto::Task& task) {
 void RegionWork::Seal(const proto::Task::Seal& seal) {
   incarnation_ = seal.delta().incarnation();
   context_.jobs.Run(
-      Queue::kModel, [this, seal] { return maker_.Seal(seal); },
+      Queue::kModel,
+      [this, seal] {
+        std::optional<SealedDelta> sealed = maker_.Seal(seal);
+        if (sealed) sealed->patches = cutter_.value().OfDelta(sealed->changes);
+        return sealed;
+      },
       [this, seal](std::optional<SealedDelta> sealed) {
         proto::TaskResult& result = result_.emplace();
         result.set_diverged(!sealed);
         if (!sealed) return context_.wake();
         result.set_squares(sealed->squares);
         result.set_alignment(sealed->alignment);
+        *result.mutable_patches() = std::move(sealed->patches);
         for (const Blob& piece : sealed->pieces) result.set_bytes(result.bytes() + piece->size());
         scatter_.Add(FromProto(seal.delta()), seal.aimed_version(), std::move(sealed->pieces));
         scatter_.Follow(agenda_);
@@ -89,14 +95,20 @@ void RegionWork::Adopt(const proto::Task::Adopt& adopt) {
     sketch_.OnExact(version);
   }
   may_preview_ = true;
-  context_.jobs.Post(
+  if (!cutter_) {
+    const Layout& whole = *book.whole_layout();
+    cutter_.emplace(applier_.model(), whole,
+                    whole.StripeValues(book.stripe(), context_.config.stripes).first);
+  }
+  context_.jobs.Run(
       Queue::kModel,
       [this, adopt, sketch, layout = book.whole_layout(), step = book.at(version).name,
        rule = RuleAtPace(book.Rule(version), agenda_.pace())] {
         maker_.Adopt(adopt, layout, step, rule, sketch);
+        return sketch ? proto::Patches() : cutter_.value().OfStep(rule);
       },
-      [this] {
-        result_.emplace();
+      [this](proto::Patches patches) {
+        *result_.emplace().mutable_patches() = std::move(patches);
         context_.wake();
       });
 }

@@ -9,6 +9,7 @@
 #include "global/stripe/applier.h"
 #include "global/stripe/delta_maker.h"
 #include "global/stripe/scatter.h"
+#include "global/stripe/swatch_cutter.h"
 
 namespace headwater {
 
@@ -38,7 +39,8 @@ class RegionWork {
 
   const StripeContext& context_;
   const Applier& applier_;
-  DeltaMaker maker_;  // Only for jobs on Queue::kModel.
+  DeltaMaker maker_;                    // Only for jobs on Queue::kModel.
+  std::optional<SwatchCutter> cutter_;  // The same. From the first adoption on.
   Scatter scatter_;
   Sketch sketch_{context_};
 

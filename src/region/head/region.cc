@@ -72,6 +72,7 @@ void Region::SetRun(const RunView& run, Instant now) {
   }
   if (run.constants != last.constants) membership_.Revise().SetConstants(*run.constants);
   if (run.quarantines != last.quarantines) ward_.SetLedger(run.quarantines);
+  if (run.foreign_work != last.foreign_work) ward_.Hear(*run.foreign_work);
   mail_.book().NoteIncarnation(run.incarnation);
   model_.SetNewest(run.newest);
   model_.SetMissedOutage(run.missed_outage);
@@ -93,7 +94,8 @@ RegionView Region::view(Instant now) const {
           .promised = mail_.book().promised(),
           .unvouched = membership_.admission().unvouched(),
           .offered_constants = membership_.offered_constants(),
-          .demand = subleases_.demand()};
+          .demand = subleases_.demand(),
+          .quarantines = ward_.wishes()};
 }
 
 std::uint64_t Region::Awaited() const {
@@ -180,6 +182,8 @@ Status Region::OnReport(StripeId stripe, const proto::RegionReport& report, Inst
 ClosedDelta Region::Close(std::optional<Codec> codec) {
   HW_CHECK(held());
   ClosedDelta closed = model_.Close();
+  if (const auto agreement = ward_.foreign_agreement())
+    closed.tally.set_agreement(static_cast<float>(*agreement));
   if (codec) passes_.SetSealing(SealOrder{closed.sequence, *codec});
   return closed;
 }
@@ -272,10 +276,14 @@ void Region::RunRounds(Instant now) {
   }
   for (const SiteId site : effects.credits) collector_.Credit(roster_.sites().at(site));
   const auto collect = [&](const std::vector<SiteId>& sites) {
-    return suspects_.Sift(sites, collector_.Collect(sites), now);
+    std::vector<SiteUpdate> updates = collector_.Collect(sites);
+    ward_.Hear(updates, mail_.book().granted() || run_.newest == 0 ? &mail_.books() : nullptr);
+    return suspects_.Sift(sites, std::move(updates), now);
   };
   if (!effects.gather.empty()) Gather(collect(effects.gather), now);
-  if (effects.close) Fold(collect(effects.close->deliveries), effects.close->seconds, now);
+  if (!effects.close) return;
+  Fold(collect(effects.close->deliveries), effects.close->seconds, now);
+  ward_.Review();
 }
 
 bool Region::Seated(const std::string& name) const {

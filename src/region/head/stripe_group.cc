@@ -170,9 +170,10 @@ Result<StripeGroup::Answer> StripeGroup::OnUploaded(StripeId stripe,
   if (found == updates_.end()) return Answer{};  // It was dropped.
   Update& update = found->second;
   if (!update.uploading[stripe]) return NotDue(stripe);
-  update.squares += {uploaded.finite(), uploaded.parameter_squares(), uploaded.buffer_squares()};
+  update.squares += {uploaded.finite(), uploaded.parameter_squares(), uploaded.buffer_squares(),
+                     uploaded.patches()};
   if (update.uploading.reset(stripe).any()) return Answer{};
-  Answer answer{.uploaded = update.first_rank, .squares = update.squares};
+  Answer answer{.uploaded = update.first_rank, .squares = std::move(update.squares)};
   updates_.erase(found);
   return answer;
 }

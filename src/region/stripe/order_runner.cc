@@ -187,6 +187,7 @@ void OrderRunner::OnUploaded(UpdateId update, StagedPart part) {
   uploaded.set_finite(squares.finite);
   uploaded.set_parameter_squares(squares.parameters);
   uploaded.set_buffer_squares(squares.buffers);
+  *uploaded.mutable_patches() = std::move(squares.patches);
   report_(report);
 }
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/runs.h"
+#include "numeric/tiles.h"
 
 namespace headwater::regional {
 namespace {
@@ -47,6 +48,7 @@ Status Upload::Add(const proto::Chunk& chunk, Bytes body) {
       part_.squares.finite = false;
     } else if (run.range.first < parameter_values_) {
       part_.squares.parameters += *squares;
+      TakePatches({run.range, run.gaps}, run.bytes.Of(body));
     } else {
       part_.squares.buffers += *squares;
     }
@@ -54,6 +56,27 @@ Status Upload::Add(const proto::Chunk& chunk, Bytes body) {
   staged.body = std::move(body);
   part_.chunks.push_back(std::move(staged));
   return {};
+}
+
+void Upload::TakePatches(const HeldRun& run, ByteView codes) {
+  if (plan_.PlaceOf(next_patch_) < run.range.first) next_patch_ = plan_.FirstFrom(run.range.first);
+  std::vector<std::uint32_t> patches;
+  Blocks blocks;  // As they were sent, which is without the gaps.
+  for (; plan_.PlaceOf(next_patch_) < run.range.end(); ++next_patch_) {
+    const std::size_t block = (plan_.PlaceOf(next_patch_) - run.range.first) / kBlockValues;
+    if (run.gaps[block]) continue;
+    blocks.set(block - CountBelow(run.gaps, block));
+    patches.push_back(next_patch_);
+  }
+  if (patches.empty()) return;
+  Bytes picked;
+  AppendBlocks(codes, run.values(), blocks, picked);
+  const TileScratch values(patches.size() * kBlockValues);
+  AddDecoded(picked, 1, *values);
+  for (std::size_t at = 0; at < patches.size(); ++at) {
+    const std::uint64_t first = at * kBlockValues + plan_.PlaceOf(patches[at]) % kBlockValues;
+    AddPatch(patches[at], (*values).subspan(first), part_.squares.patches);
+  }
 }
 
 Bytes BufferPool::Take() {

@@ -8,6 +8,7 @@
 #include "numeric/codec.h"
 #include "proto/site.pb.h"
 #include "region/update.h"
+#include "work/swatch.h"
 
 namespace headwater::regional {
 
@@ -23,10 +24,14 @@ class Upload {
   StagedPart Take() { return std::move(part_); }
 
  private:
+  void TakePatches(const HeldRun& run, ByteView codes);
+
   Codec codec_;
   std::uint64_t parameter_values_;
   std::shared_ptr<const std::vector<HeldRun>> holds_;  // Those before next_ are in.
   std::size_t next_ = 0;
+  SwatchPlan plan_{parameter_values_};
+  std::uint32_t next_patch_ = 0;
   StagedPart part_;
 };
 

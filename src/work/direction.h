@@ -1,0 +1,36 @@
+// Where a swatch points, in a byte for each value.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "work/swatch.h"
+
+namespace headwater::judging {
+
+class Direction {
+ public:
+  Direction() = default;
+  explicit Direction(Swatch swatch);
+
+  // The cosine between them. Empty unless at least half of the values move in both, since work on
+  // other rows or layers says nothing.
+  [[nodiscard]] std::optional<double> AgreementWith(const Direction& other) const;
+  // The standard deviation of its agreement with pure noise.
+  [[nodiscard]] double chance() const;
+  // How it has turned away from an earlier one.
+  [[nodiscard]] Direction Since(const Direction& earlier) const;
+
+ private:
+  struct Patch {
+    std::array<std::int8_t, kPatchValues> values{};
+    std::uint32_t moved = 0;  // A bit for each.
+  };
+
+  std::vector<Patch> patches_;  // None if the swatch has no direction.
+  double length_ = 0;
+};
+
+}  // namespace headwater::judging

@@ -1,0 +1,185 @@
+#include "work/jury.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <utility>
+
+namespace headwater::judging {
+namespace {
+
+constexpr double kStintSteps = 4;
+constexpr std::size_t kMostWitnesses = 12;
+// A cut-off region moves on from the other regions' last work.
+constexpr double kForeignWorkLastsSteps = 24;
+constexpr double kSiteIsForgottenAfterSteps = 1000;
+
+// The mean without the outer quarters, which may be of broken sites. Requires a value.
+double Midmean(std::vector<double> values) {
+  std::ranges::sort(values);
+  const auto outer = static_cast<std::ptrdiff_t>((values.size() + 1) / 4);
+  return std::reduce(values.begin() + outer, values.end() - outer) /
+         static_cast<double>(std::ssize(values) - 2 * outer);
+}
+
+}  // namespace
+
+// The sites that all others are compared with.
+class Jury::Panel {
+ public:
+  explicit Panel(const std::vector<Party>& parties) {
+    std::vector<const Party*> counting;
+    for (const Party& party : parties) {
+      if (party.counts()) counting.push_back(&party);
+    }
+    const std::size_t count = std::min(kMostWitnesses, counting.size());
+    for (std::size_t at = 0; at < count; ++at) {
+      const Party* next = counting[at * counting.size() / count];
+      for (const Party* other : witnesses_) {
+        for (std::size_t with = 0; with < pairs_.size(); ++with) {
+          const auto agreement =
+              next->directions.at(with).AgreementWith(other->directions.at(with));
+          if (agreement) pairs_.at(with).push_back({next, other, *agreement});
+        }
+      }
+      witnesses_.push_back(next);
+    }
+  }
+
+  [[nodiscard]] std::optional<Reading> Compare(const Party& party, Stint::With with) const {
+    const Direction& direction = party.directions.at(with);
+    const std::vector<double> own = Beside(party, [&](const Party& other) {
+      return direction.AgreementWith(other.directions.at(with));
+    });
+    if (own.empty()) return std::nullopt;
+    std::vector<double> peers;
+    for (const auto& [one, other, agreement] : pairs_.at(with)) {
+      if (one != &party && other != &party) peers.push_back(agreement);
+    }
+    // Witnesses that agree with each other also share their luck.
+    const double among = peers.empty() ? 0 : Midmean(peers);
+    const double shared = std::lerp(1 / static_cast<double>(own.size()), 1, std::max(0.0, among));
+    return Reading{Midmean(own), among, direction.chance() * std::sqrt(shared)};
+  }
+
+  // A figure of each other witness that has it.
+  template <typename Figure>
+  [[nodiscard]] std::vector<double> Beside(const Party& party, Figure figure) const {
+    std::vector<double> figures;
+    for (const Party* witness : witnesses_) {
+      if (witness == &party) continue;
+      if (const std::optional<double> one = std::invoke(figure, *witness)) figures.push_back(*one);
+    }
+    return figures;
+  }
+
+ private:
+  struct Pair {
+    const Party* one;
+    const Party* other;
+    double agreement;
+  };
+
+  std::vector<const Party*> witnesses_;
+  std::array<std::vector<Pair>, 2> pairs_;
+};
+
+void Jury::Hear(const std::string& site, const Swatch& swatch, double steps, double tokens,
+                bool is_new) {
+  if (swatch.empty() || steps == 0) return;
+  Site& known = sites_.try_emplace(site, is_new).first->second;
+  known.sum.resize(swatch.size());
+  std::ranges::transform(known.sum, swatch, known.sum.begin(), std::plus());
+  known.steps += steps;
+  known.tokens += tokens;
+}
+
+void Jury::Hear(const ForeignWork& work) {
+  if (work.swatch.empty()) return;
+  foreign_direction_ = Direction(work.swatch);
+  foreign_ = {.agreement = work.agreement, .step_tokens = work.step_tokens};
+  foreign_step_ = step_;
+  ++versions_;
+}
+
+std::vector<Jury::Finding> Jury::Review(
+    const std::function<Standing(const std::string&)>& standing) {
+  std::vector<double> steps;
+  for (const auto& [name, site] : sites_) {
+    if (site.steps > 0) steps.push_back(site.steps);
+  }
+  if (steps.empty() || Midmean(steps) < kStintSteps - 0.5) return {};
+  if (step_ - foreign_step_ > kForeignWorkLastsSteps) foreign_direction_ = {};
+  step_ += Midmean(steps);
+
+  std::vector<Party> parties;
+  for (auto& [name, site] : sites_) {
+    if (site.steps > 0) parties.push_back(EndStint(name, site, standing(name)));
+  }
+  const Panel panel(parties);
+  const std::vector<double> foreign = panel.Beside(Party(), &Party::foreign);
+  foreign_agreement_ = foreign.empty() ? std::nullopt : std::optional(Midmean(foreign));
+
+  std::vector<Stint> stints;
+  double tokens = 0;
+  double dissenting = 0;
+  for (const Party& party : parties) {
+    const auto& near = stints.emplace_back(StintOf(party, panel)).readings[Stint::kNeighbours];
+    if (!party.counts()) continue;
+    tokens += party.tokens;
+    if (near && near->own < near->peers / 3 && near->peers > 0) dissenting += party.tokens;
+  }
+
+  std::vector<Finding> findings;
+  for (const Party& party : parties) {
+    Stint& stint = stints[&party - parties.data()];
+    if (tokens > 0) stint.dissent = dissenting / tokens;
+    if (party.standing == Standing::kBroken) {
+      if (party.evidence->Clears(std::move(stint))) findings.push_back({*party.name, Fault::kNone});
+      continue;
+    }
+    const Fault fault = party.evidence->Accuses(std::move(stint));
+    if (fault != Fault::kNone && party.standing == Standing::kCounts)
+      findings.push_back({*party.name, fault});
+  }
+  std::erase_if(sites_, [this](const auto& each) {
+    return step_ - each.second.last_step > kSiteIsForgottenAfterSteps;
+  });
+  return findings;
+}
+
+const Evidence* Jury::EvidenceOn(const std::string& site) const {
+  const auto found = sites_.find(site);
+  return found == sites_.end() ? nullptr : &found->second.evidence;
+}
+
+Jury::Party Jury::EndStint(const std::string& name, Site& site, Standing standing) const {
+  if (std::exchange(site.standing, standing) != standing) site.evidence.Reopen();
+  const Direction direction(std::exchange(site.sum, {}));
+  Party party{&name, &site.evidence, standing, {direction}, site.tokens, site.tokens / site.steps};
+  party.foreign = direction.AgreementWith(foreign_direction_);
+  party.directions[Stint::kTurns] = direction.Since(std::exchange(site.last, direction));
+  site.steps = site.tokens = 0;
+  site.last_step = step_;
+  return party;
+}
+
+Stint Jury::StintOf(const Party& party, const Panel& panel) const {
+  Stint stint{
+      .direction = party.directions[Stint::kNeighbours], .step = step_, .version = versions_};
+  for (const auto with : {Stint::kNeighbours, Stint::kTurns}) {
+    stint.readings.at(with) = panel.Compare(party, with);
+  }
+  const std::vector<double> batches = panel.Beside(party, &Party::step_tokens);
+  const double usual = std::max(foreign_.step_tokens, batches.empty() ? 0 : Midmean(batches));
+  if (party.step_tokens < usual) stint.handicap = std::sqrt(party.step_tokens / usual);
+  if (!party.foreign) return stint;
+  stint.readings[Stint::kOtherRegions] = {*party.foreign, foreign_.agreement,
+                                          stint.direction.chance()};
+  const std::vector<double> theirs = panel.Beside(party, &Party::foreign);
+  if (theirs.empty()) return stint;
+  stint.backed = *party.foreign > std::min(Midmean(theirs), Midmean(theirs) / 4);
+  return stint;
+}
+
+}  // namespace headwater::judging

@@ -1,0 +1,142 @@
+"""Hubs of two stripes find broken sites by themselves. No site reports a loss."""
+
+import headwater
+import numpy as np
+import pytest
+from command import objects, output
+from hubs import SharingHubs
+from local_run import PATIENCE_S, LocalRun, step_until
+
+VALUES = 40_000
+SIGNAL = np.random.default_rng(0).standard_normal(VALUES, np.float32)
+
+
+class Member:
+    """Its steps are noise, and `sign` times what all have in common."""
+
+    def __init__(self, hubs, region, number):
+        self.name, self.sign, self.dice = f"site-{number}", 1, np.random.default_rng(number + 1)
+        self.weights = np.ones(VALUES, np.float32)
+        self.site = headwater.ArraySite(
+            {"w": self.weights},
+            name=self.name,
+            hub=",".join(hubs.site_addresses(region)),
+            credentials=hubs.folder / f"credentials/site-{region}.pem",
+        )
+
+    def step(self):
+        noise = self.dice.standard_normal(VALUES, np.float32)
+        self.weights += 1e-4 * (self.sign * SIGNAL + noise)
+        self.site.step(100)
+
+    def newest(self):
+        return max((each.last_update for each in self.site.receipts), default=0)
+
+
+class Run(SharingHubs):
+    def __init__(self, root, settings, regions):
+        super().__init__(root, settings, stripes=2, regions=[*dict.fromkeys(regions)])
+        self.members = []
+
+    def __exit__(self, *_):
+        super().__exit__()
+        for member in self.members:
+            member.site.close()
+
+    def join(self, regions):
+        self.serve_all()
+        self.members += [Member(self, region, number) for number, region in enumerate(regions)]
+        self.until(self.members[-1], "applied")
+        return self.members[-1]
+
+    def step_until(self, done):
+        """A step waits for the last one's receipts, so a busy machine doesn't lengthen updates."""
+        stepped_at, waits = [-1] * len(self.members), 0
+
+        def step():
+            nonlocal stepped_at, waits
+            newest = [member.newest() for member in self.members]
+            waits += 1
+            if waits > 10 or all(map(int.__gt__, newest, stepped_at)):  # A refusal drops a step.
+                stepped_at, waits = newest, 0
+                for member in self.members:
+                    member.step()
+
+        step_until(done, step)
+
+    def until(self, member, text):
+        old = member.newest()
+        self.step_until(
+            lambda: any(
+                each.last_update > old and text in each.verdict + each.refusal
+                for each in member.site.receipts
+            )
+        )
+
+    def until_listed(self, member, state):
+        def listed():
+            return {row["site"]: row["quarantine"] for row in objects("members", self.folder)}
+
+        step_until(lambda: listed().get(member.name) == state)
+
+    def named(self):
+        return [
+            member
+            for member in self.members
+            if any("quarantined" in each.refusal for each in member.site.receipts)
+        ]
+
+
+def test_a_site_of_noise_stays_out_through_a_crash_until_it_is_mended_or_trusted(tmp_path):
+    regions = ["north"] * 3
+    with Run(tmp_path / "run", LocalRun.QUICK, regions) as run:
+        odd = run.join(regions)
+        odd.sign = 0
+        run.until(odd, "only noise")
+        run.until_listed(odd, "broken")
+        assert f"{odd.name} is quarantined" in output("status", run.folder)
+        run.kill(*run.processes)
+        run.serve_all()
+        run.until(odd, "since it was found broken")
+        odd.sign = 1
+        run.until(odd, "applied")
+        run.until_listed(odd, "none")
+
+        odd.sign = 0
+        run.until(odd, "only noise")
+        release = ("release", run.folder, "--region=north", f"--site={odd.name}")
+        assert "is trusted" in output(*release, "--trust")
+        run.until(odd, "applied")
+        trusted_at = odd.newest()
+        run.step_until(lambda: odd.newest() > trusted_at + 60)
+        assert not any(
+            "quarantined" in each.refusal
+            for each in odd.site.receipts
+            if each.first_update > trusted_at
+        )
+        output(*release)
+        run.until(odd, "only noise")
+        with pytest.raises(headwater.RefusedError, match="quarantined"):
+            odd.site.leave(PATIENCE_S)
+        assert run.named() == [odd]
+
+
+@pytest.mark.parametrize("settings", [LocalRun.QUICK, LocalRun.PLAIN], ids=["default", "plain"])
+def test_a_flipped_region_is_found_by_the_other_regions_work(tmp_path, settings):
+    regions = ["north", "east", "south", "west"]
+    with Run(tmp_path / "run", settings, regions) as run:
+        odd = run.join(regions)
+
+        def agreement():
+            run.until(odd, "applied")
+            hubs = objects("status", run.folder, "--region=west")
+            return max(
+                (site["agreement"] or 0 for hub in hubs for site in hub.get("sites", ())), default=0
+            )
+
+        step_until(lambda: agreement() > 0.2)
+        odd.sign = -1
+        run.until(odd, "the opposite")
+        odd.sign = 1
+        run.until(odd, "applied")
+        assert run.named() == [odd]
