@@ -158,6 +158,6 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [quicker-ci](quicker-ci.md) | Where CI and the tests waited, and making every test able to fail |
 | [unsteady-tests](unsteady-tests.md) | A hang in CI, and tests that failed now and then |
 | [separate-machines](separate-machines.md) | The lab on up to 1,000 machines |
-| [manual](manual.md) | Cutting the manual to twelve pages, and generating its figures |
+| [manual](manual.md) | Cutting the manual to twelve pages, generating its figures, and rewriting it for newcomers |
 | [many-ranks](many-ranks.md) | What thousands of ranks cost a head, and the limits at 400B values |
 | [thirteen-billion](thirteen-billion.md) | Halvard's size on separate machines, and what it broke |

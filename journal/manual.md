@@ -1,4 +1,4 @@
-# A manual of twelve pages
+# The manual
 
 ## The problem
 
@@ -26,3 +26,37 @@ The page of figures is not yet wholly generated. The run of 13B values needs hun
 The main job's table is of `c769953`, and the same command ran in parts on another machine, from whose reports the table was printed. The runs with faults
 are of `f1f8121`, ended by 135 s, and that commit took 111 s without faults on seed 1. The weak regions are of `f8f1add`, the hub's and the loop's costs of `4d81cdf`, the comparison of `03e7829` and the run with a limited LAN of `304770a`. Later commits mended
 faults, and were not meant to change a calm run.
+
+## The rewrite for 0.3.0
+
+The budget of words was a wrong guess. Each new fact was squeezed into an existing sentence, and nouns gave way to pronouns, until only the authors
+could parse the pages. A review counted 80 pronouns in 1,000 words, against 19 to 26 in the manuals of TigerBeetle, FoundationDB, LevelDB and torchft.
+
+The README and seven pages for users were written anew, with no limit on words: the purpose, then the rule, then an example.
+
+| Question | Options | Kept |
+|---|---|---|
+| Rare cases | Cut them; give them headings | Headings. Most were limits or promises that still hold, and a reader can skip a heading |
+| Training | A long page; a page for each topic | A page for each topic, behind a first page on joining and leaving |
+| Failures | A table of what happens; procedures | Procedures, found by symptom. The table seldom said what to do |
+| The tutorial's test | A copy of the commands; the page itself | The page. The test skips the install, replaces the ports, and waits for the evaluator's last line |
+
+### Figures
+
+The counts leave out code blocks and links' targets, and take inline code as a word. The pronouns are it, its, itself, that, this, these, those, one, ones,
+they, them, their, theirs and which. The list also catches "that" as a conjunction and "one" as a number. The other projects' manuals were not counted again with this list.
+"Before" is commit 2472dfd7.
+
+| | Rewritten pages, before | After | Whole manual, before | After |
+|---|---|---|---|---|
+| Words | 15,979 | 19,411 | 32,948 | 36,874 |
+| Pronouns in 1,000 words | 82 | 37 | 79 | 55 |
+| Words for each heading | 207 | 81 | 199 | 112 |
+| Table cells of over 30 words | 10 | 0 | 22 | 12 |
+
+The tutorial's test took 34 to 40 s in six runs, two at once on three cores of a busy machine. The export's loss was 1.64 to 1.72, from 5.6.
+The first draft asked for more rows than the text has, and so trained on the held-out rows too. The test's count of samples showed the mistake.
+
+### What is left
+
+The pronouns are still well above the review's mark. The internals, the reference, the benchmarks and the changelog have not been rewritten.
