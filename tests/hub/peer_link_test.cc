@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <asio/co_spawn.hpp>
+#include <asio/use_future.hpp>
 #include <future>
 #include <thread>
 
@@ -29,8 +31,10 @@ class PeerLinkTest : public testing::Test {
     return *TlsContext::FromPem(*IssueCredential(authority_, {"run", role, region}));
   }
 
+  std::string address() { return "127.0.0.1:" + std::to_string(listener_->port()); }
+
   std::shared_ptr<PeerLink> Dial(const TlsContext& tls, Duration silence = 60s) {
-    return PeerLink::Dial(io_, tls, "127.0.0.1:" + std::to_string(listener_->port()), silence);
+    return PeerLink::Dial(io_, tls, address(), silence);
   }
   std::shared_ptr<PeerLink> Accept() {
     return PeerLink::Accept(io_, hub_, accepted_.get_future().get(), 60s);
@@ -86,7 +90,9 @@ TEST_F(PeerLinkTest, APeerThatReadsNothingCannotFillTheMemory) {
 }
 
 TEST_F(PeerLinkTest, ASiteIsTurnedAway) {
-  const auto site = Dial(Credential(Role::kSite, "north"));
+  const TlsContext site = Credential(Role::kSite, "north");
+  AwaitEnd(*Dial(site));  // In the hubs' protocol, it doesn't get past the listener.
+  const auto channel = asio::co_spawn(io_, Channel::Dial(site, address(), 60s), asio::use_future);
   EXPECT_THAT(AwaitEnd(*Accept()).message, HasSubstr("site of \"north\""));
 }
 
