@@ -2,10 +2,10 @@
 
 #include <gmock/gmock.h>
 
-#include <asio/co_spawn.hpp>
-#include <asio/use_future.hpp>
 #include <future>
 #include <thread>
+
+#include "net/await.h"
 
 namespace headwater {
 namespace {
@@ -92,7 +92,7 @@ TEST_F(PeerLinkTest, APeerThatReadsNothingCannotFillTheMemory) {
 TEST_F(PeerLinkTest, ASiteIsTurnedAway) {
   const TlsContext site = Credential(Role::kSite, "north");
   AwaitEnd(*Dial(site));  // In the hubs' protocol, it doesn't get past the listener.
-  const auto channel = asio::co_spawn(io_, Channel::Dial(site, address(), 60s), asio::use_future);
+  const auto channel = AwaitOn(io_, Channel::Dial(site, address(), 60s));
   EXPECT_THAT(AwaitEnd(*Accept()).message, HasSubstr("site of \"north\""));
 }
 
