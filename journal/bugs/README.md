@@ -283,6 +283,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Sites stayed on a head that the run didn't count](site-stays-on-replaced-head.md)
 - [A running site took another site's credential, and ended at its next dial](site-takes-anothers-credential.md)
 - [Sites accepted a revoked hub (a contract)](sites-accept-a-revoked-hub.md)
+- [After a worker's restart, a region on a sketch was given an older version](shift-falls-behind-its-sketch.md)
 - [A sketch's frame could be coded by the rule of the version before](sketch-frame-by-the-wrong-rule.md)
 - [A sketch of a small model took most of the link of a hub that could catch up](sketch-slows-catching-up.md)
 - [With sparse updates, a sketch kept a hub on an equal link from catching up](sketch-starves-catch-up.md)

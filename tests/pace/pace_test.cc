@@ -96,6 +96,18 @@ TEST(Pace, AHubThatRestartsOnAFifthOfALinkStartsFromASketch) {
   EXPECT_GT(ShareOfThinWork(run, kWeak, 130, 170), 0.4);
 }
 
+TEST(Pace, ARegionOnASketchIsGivenNoOlderVersionAfterAWorkerRestarts) {
+  PacedRun run(5, /*spares=*/false, /*stripes=*/2);
+  run.RunUntil(kSettledS);
+  run.SetLink(kWeak, 0.2);
+  run.RunUntil(90);
+  const VersionNumber shown = run.head(kWeak).sketched().value().number;
+  ASSERT_LT(run.head(kWeak).applied().value().number, shown);
+  run.RestartWorker(kWeak, 1, 1);
+  run.RunUntil(190);  // The simulated region checks each version that it is given.
+  EXPECT_GT(run.head(kWeak).sketched().value().number, shown);
+}
+
 TEST(Pace, AReplicaThatRebootsOnAFifthOfALinkKeepsItsWorkAndVotesOnceItIsNeeded) {
   PacedRun run(5);
   run.RunUntil(kSettledS);

@@ -15,6 +15,8 @@ constexpr Duration kLeaderWait = 3s;
 // Spares may have replaced a head while it lacked a worker, just as while it was down.
 void Serving::Suspend() {
   served_.reset();
+  // The last shift's region may have had a sketch of a later version than the hub's own.
+  if (must_reach_ && shown_) must_reach_ = std::max<VersionNumber>(*must_reach_, shown_->number);
   if (tenancy_.has_spares() && agreement_.recovered()) ticket_ = agreement_.Confirm();
 }
 
