@@ -15,7 +15,12 @@ from headwater_lab.reports.summary import passed, summary_of
 from headwater_lab.running.batch import default_jobs, run_seeds
 from headwater_lab.running.process import Programs
 from headwater_lab.running.runner import RunOptions, run_scenario
-from headwater_lab.scenarios.chaos import add_backups, draw_disk_scenario, draw_scenario
+from headwater_lab.scenarios.chaos import (
+    add_backups,
+    add_voter_changes,
+    draw_disk_scenario,
+    draw_scenario,
+)
 from headwater_lab.scenarios.scenario_file import load_scenario
 from headwater_lab.scenarios.toml_text import toml_of
 from headwater_lab.scenarios.uneven import make_uneven
@@ -87,6 +92,7 @@ def _parser() -> argparse.ArgumentParser:
         help="damage all replicas' disks at once, and restore old versions",
     )
     chaos.add_argument("--backups", action="store_true", help="make backups, and kill some")
+    chaos.add_argument("--voters", action="store_true", help="swap voters amid the faults")
     _add_run_options(chaos, out="out/chaos")
     chaos.set_defaults(command=_chaos, progress_s=10)
 
@@ -166,12 +172,13 @@ def _chaos(arguments: argparse.Namespace) -> int:
         options += [f"--stripes={arguments.stripes}"] if arguments.stripes else []
         options += ["--keep-disks"] * arguments.keep_disks + ["--loopback"] * arguments.loopback
         options += ["--uneven"] * arguments.uneven + ["--rot"] * arguments.rot
-        options += ["--backups"] * arguments.backups
+        options += ["--backups"] * arguments.backups + ["--voters"] * arguments.voters
         return run_seeds(arguments.seed, arguments.jobs, arguments.out, options, _say)
     seed = arguments.seed[0]
     file = arguments.out / "scenario.toml"
     file.parent.mkdir(parents=True, exist_ok=True)
     source = (draw_disk_scenario if arguments.rot else draw_scenario)(seed, arguments.stripes)
+    source = add_voter_changes(source) if arguments.voters else source
     source = make_uneven(source) if arguments.uneven else source
     file.write_text(toml_of(add_backups(source) if arguments.backups else source))
     return _run_file(file, arguments.out, arguments)

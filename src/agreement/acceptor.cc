@@ -4,17 +4,25 @@
 
 #include <algorithm>
 
+#include "agreement/epochs.h"
 #include "base/check.h"
 #include "base/convert.h"
 #include "base/digest.h"
 #include "base/try.h"
 
 namespace headwater::paxos {
+namespace {
+
+// Ballots name steps, so each set of voters has a range of its own.
+constexpr std::uint64_t kBallotsPerSet = 1'000'000'000;
+
+}  // namespace
 
 Acceptor::Acceptor(const AgreementConfig& config, const JournalContents& contents, Journal& journal,
                    AgreementHost& host)
     : self_(config.self),
       regions_(config.regions),
+      machine_(config.machine),
       quorum_(config.replicas),
       voter_id_(quorum_.VoterIdOf(config.self)),
       journal_(journal),
@@ -33,6 +41,7 @@ void Acceptor::Load(const JournalContents& contents) {
     record_.Clear();
     record_.set_blank(true);
   }
+  if (contents.trust == DiskTrust::kNone || contents.acceptor.empty()) record_.set_emptied(true);
   voted_ = ManifestOf(record_.accepted().manifest());
   // Entries that were only learned bind no promise, but they may have been shown.
   const std::uint64_t former_size = std::max(contents.fsynced_entries, record_.ledger_size());
@@ -41,8 +50,57 @@ void Acceptor::Load(const JournalContents& contents) {
   }
   if (record_.recovered()) record_.clear_outlived();
   if (contents.trust != DiskTrust::kCurrent) record_.set_recovered(false);
-  if (contents.old_copy && replica()) Edit().set_outlived(true);
-  record_.mutable_crash_vector()->Resize(static_cast<int>(quorum_.size()), 0);
+  if (record_.changes() == 0)
+    record_.mutable_crash_vector()->Resize(static_cast<int>(quorum_.size()), 0);
+  FollowVoters();
+  if (contents.old_copy) Edit().set_outlived(true);
+}
+
+bool Acceptor::FollowVoters() {
+  const Seating& seating = ledger_.seating();
+  if (std::exchange(changes_, seating.changes()) == seating.changes()) return false;
+  quorum_ = Quorum(seating.voters().list());
+  voter_id_ = quorum_.VoterIdOf(self_);
+  if (changes_ > record_.changes()) BeginAgain();
+  return true;
+}
+
+// The new record follows from the old one and the ledger, so it needs no write of its own.
+void Acceptor::BeginAgain() {
+  const Seating& seating = ledger_.seating();
+  // A change that recovery found as a vote may have been chosen long before. This hub may then have
+  // voted among the new voters, and forgotten that.
+  const bool forgot_nothing =
+      record_.recovered() && record_.doubtful_index() < seating.changed_at[record_.changes()];
+  const bool of_other_machine = SeatedElsewhere();
+  proto::AcceptorRecord next;
+  next.set_changes(changes_);
+  next.set_promised(changes_ * kBallotsPerSet);
+  next.set_recovered(forgot_nothing && !of_other_machine);
+  next.set_emptied(record_.emptied() && !forgot_nothing);
+  next.set_outlived(record_.outlived() && !forgot_nothing);
+  next.set_blank(next.emptied() || of_other_machine);
+  next.mutable_crash_vector()->Resize(static_cast<int>(quorum_.size()), kFirstEpoch);
+  Edit() = std::move(next);
+  voted_.Clear();
+  for (VoterId id = 0; id < quorum_.size(); ++id) {
+    const MachineId machine = seating.seats.at(quorum_.replicas()[id]);
+    if (machine == 0) continue;
+    RaiseTenure(id, EpochAfter(0, machine));
+    record_.set_crash_vector(static_cast<int>(id), newest_tenure(id));
+  }
+  if (!replica()) return;
+  record_.set_epoch(newest_epoch(voter_id()));
+  if (!of_other_machine) record_.set_tenure(newest_tenure(voter_id()));
+}
+
+// In a region that no longer has spares, the others may still know the head by its tenure.
+bool Acceptor::SeatedElsewhere() const {
+  if (!ledger_.seating().seats.contains(self_)) return false;
+  const MachineId machine = ledger_.seating().seats.at(self_);
+  if (machine_) return machine != *machine_;
+  return machine != 0 &&
+         (record_.epoch() != record_.tenure() || machine != MachineOfEpoch(record_.tenure()));
 }
 
 VoterId Acceptor::voter_id() const {
@@ -55,12 +113,14 @@ void Acceptor::Stamp(Message& message) const {
   message.set_origin(ledger_.origin().low);
   message.set_head(ledger_.head().low);
   message.set_promised(record_.promised());
+  message.set_changes(record_.changes());
   message.set_epoch(record_.epoch());
   *message.mutable_crash_vector() = record_.crash_vector();
   *message.mutable_tenures() = record_.tenures();
 }
 
 void Acceptor::Send(RegionId to, Message& message) {
+  if (to >= regions_) return;  // A voter that this hub's cluster file lacks.
   Stamp(message);
   host_.Send(to, message);
 }

@@ -88,6 +88,11 @@ class Acceptor {
   void SaveTenure(std::uint64_t tenure);
   // Durably appends those of the chosen `manifests` that continue the ledger.
   void Learn(const Manifests& manifests);
+  // Call whenever the ledger may have grown, before any role acts. Returns whether it has other
+  // voters now. Then all promises, votes, epochs and tenures have begun again.
+  bool FollowVoters();
+  // Whether the last change named another machine of this region.
+  [[nodiscard]] bool SeatedElsewhere() const;
   // Why this build can't take the next entry, which is chosen. Empty unless that is known.
   [[nodiscard]] const std::string& outdated() const { return outdated_; }
   // These three are as in Ledger.
@@ -99,12 +104,15 @@ class Acceptor {
 
  private:
   void Load(const JournalContents& contents);
+  void BeginAgain();
   void RaiseTenure(VoterId voter_id, std::uint64_t tenure);
   void Write(bool whole);
   void Stamp(Message& message) const;
 
   RegionId self_;
   std::uint32_t regions_;
+  std::optional<MachineId> machine_;
+  std::uint64_t changes_ = 0;  // Behind `quorum_`. While it mends, its record may have more.
   Quorum quorum_;
   std::optional<VoterId> voter_id_;
   Journal& journal_;

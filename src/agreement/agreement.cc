@@ -5,6 +5,7 @@
 #include "agreement/acceptor.h"
 #include "agreement/backfill.h"
 #include "agreement/campaign.h"
+#include "agreement/epochs.h"
 #include "agreement/follower.h"
 #include "agreement/kinship.h"
 #include "agreement/ledger_scrub.h"
@@ -35,10 +36,15 @@ std::optional<Ballot> ClaimedBallot(const Message& message) {
   return std::nullopt;
 }
 
+bool SameVoters(const paxos::Acceptor& acceptor, const Message& message) {
+  return message.changes() == acceptor.record().changes();
+}
+
 bool WellFormed(const paxos::Acceptor& acceptor, RegionId from, const Message& message) {
   const paxos::Quorum& quorum = acceptor.quorum();
   if (from >= acceptor.regions() || from == acceptor.self()) return false;
-  if (message.crash_vector_size() != static_cast<int>(quorum.size())) return false;
+  if (!SameVoters(acceptor, message)) return message.ledger_size() <= kMaxCounter;
+  if (message.crash_vector_size() != acceptor.record().crash_vector_size()) return false;
   if (message.tenures_size() > message.crash_vector_size()) return false;
   if (std::max({message.ledger_size(), message.promised(), message.epoch(),
                 std::ranges::max(message.crash_vector())}) > kMaxCounter) {
@@ -84,9 +90,11 @@ class Agreement::Roles {
     if (message.has_fetch()) paxos::ServeLedger(acceptor, from, message);
     if (!acceptor.host().Informed()) return;
     if (acceptor.mending()) return sync.OnMessage(from, message, now);
+    if (!SameVoters(acceptor, message)) return OnlyCopyEntries(from, message, now);
     acceptor.Observe(message);
     recovery.NoticeOwnPast(recovered);
     sync.OnMessage(from, message, now);
+    if (FollowVoters()) return;
     campaign.OnMessage(voter_id, message, now);
     if (message.has_ack() && proposer) proposer->OnAck(from, message, now);
     if (voter_id) DeliverFromReplica(from, *voter_id, message, now);
@@ -94,6 +102,7 @@ class Agreement::Roles {
 
   void Advance(Instant now) {
     scrub.Advance(now);
+    FollowVoters();
     backfill.Advance(!follower.leader(), now);
     if (now >= file_at_ && !acceptor.File().ok()) file_at_ = now + kFileAgain;
     if (!acceptor.host().Informed()) return;
@@ -104,6 +113,7 @@ class Agreement::Roles {
       if (!proposer->HearsMajority(now)) patience_ = std::min(2 * patience_, paxos::kMostPatience);
       proposer.reset();
     }
+    FollowVoters(/*led=*/true);
     if (proposer) proposed_at_ = now;
     if (now - proposed_at_ >= paxos::kPatienceLasts) patience_ = 1;
     if (!proposer && acceptor.voter() && acceptor.outdated().empty()) {
@@ -144,6 +154,24 @@ class Agreement::Roles {
   const bool replaceable;
 
  private:
+  bool FollowVoters(bool led = false) {
+    if (!acceptor.FollowVoters()) return false;
+    proposer.reset();
+    campaign.OnVotersChanged(led);
+    recovery.OnVotersChanged(recovered);
+    return true;
+  }
+
+  // The sender's ledger has other voters. If it is the one that is behind, any answer tells it so.
+  void OnlyCopyEntries(RegionId from, const Message& message, Instant now) {
+    if (message.changes() < acceptor.record().changes() && !message.has_fetch()) {
+      Message reply;
+      reply.mutable_reject();
+      acceptor.Send(from, reply);
+    }
+    sync.OnMessage(from, message, now);
+  }
+
   void DeliverFromReplica(RegionId from, paxos::VoterId voter_id, const Message& message,
                           Instant now) {
     switch (message.body_case()) {
@@ -177,12 +205,26 @@ class Agreement::Roles {
   // vote before it knows that its ledger is whole, and its vote may be what settles that. Nor
   // does a disk know what a spare has shown in its place.
   void CheckRecovered() {
+    if (!acceptor.replica() && !acceptor.record().recovered() && follower.confirmed()) {
+      // Any later promotion was chosen after this process began, so it has forgotten no vote.
+      proto::AcceptorRecord& record = acceptor.Edit();
+      record.set_recovered(true);
+      record.clear_emptied();
+      record.clear_blank();
+      record.clear_outlived();
+      record.clear_doubtful_index();
+      acceptor.Save();
+      recovered = true;
+    }
+    if (acceptor.record().emptied() && DiskIsWhole()) {
+      acceptor.Edit().clear_emptied();
+      acceptor.Save();
+    }
     if (recovered) return;
     const bool whole = !replaceable && DiskIsWhole();
     recovered = whole || leading() || follower.confirmed();
     if (!recovered || whole) return;
     acceptor.Edit().clear_doubtful_index();
-    if (!acceptor.replica()) acceptor.Edit().set_recovered(true);
     acceptor.Save();
   }
 
@@ -217,6 +259,23 @@ void Agreement::Propose(proto::Manifest manifest, Instant now) {
   now = roles_->Awake(now);
   roles_->proposer->Propose(manifest, now);
   roles_->Advance(now);
+}
+
+proto::Manifest Agreement::ChangeTo(const Voters& voters,
+                                    const std::map<RegionId, MachineId>& heads) const {
+  const paxos::Acceptor& acceptor = roles_->acceptor;
+  proto::Manifest manifest;
+  for (const RegionId region : voters.list()) {
+    const std::optional<paxos::VoterId> id = acceptor.quorum().VoterIdOf(region);
+    const std::uint64_t tenure = id ? acceptor.newest_tenure(*id) : 0;
+    // A head may not know yet that it was replaced.
+    const bool settled = id && tenure != 0 && tenure == acceptor.newest_epoch(*id);
+    proto::Seat& seat = *manifest.add_voters();
+    seat.set_region(region);
+    seat.set_machine(settled || !heads.contains(region) ? paxos::MachineOfEpoch(tenure)
+                                                        : heads.at(region));
+  }
+  return manifest;
 }
 
 void Agreement::HandOver(RegionId successor) {
@@ -265,9 +324,11 @@ bool Agreement::displaced() const { return roles_->recovery.displaced(); }
 
 bool Agreement::may_vote() const { return roles_->acceptor.voter(); }
 
-bool Agreement::voting() const {
-  return recovered() && roles_->acceptor.voter() && ledger().lacked_chapters().empty() &&
-         roles_->acceptor.outdated().empty();
+bool Agreement::voting() const { return roles_->acceptor.replica() && fit_to_vote(); }
+
+bool Agreement::fit_to_vote() const {
+  return recovered() && roles_->acceptor.record().recovered() &&
+         ledger().lacked_chapters().empty() && roles_->acceptor.outdated().empty();
 }
 
 std::optional<RegionId> Agreement::leader() const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -39,7 +40,7 @@ class AgreementHost {
 struct AgreementConfig {
   RegionId self = 0;
   std::uint32_t regions = 1;
-  std::vector<RegionId> replicas;  // The others only follow the ledger.
+  std::vector<RegionId> replicas;  // Until the ledger changes them. Others only follow it.
   std::uint64_t seed = 0;          // Different for each process.
   // Set if the region has spares: another machine may have been this hub, or may be so right now.
   std::optional<MachineId> machine;
@@ -63,6 +64,10 @@ class Agreement {
   // Requires can_propose(). Fills in the index and the parent. The manifest is then either chosen,
   // or this hub stops leading under this ballot.
   void Propose(proto::Manifest manifest, Instant now);
+  // A manifest that makes these the voters. Once it is chosen, the present ballot ends. `heads` has
+  // the machines that are known to be fit_to_vote(), and must have any newcomer's.
+  [[nodiscard]] proto::Manifest ChangeTo(const Voters& voters,
+                                         const std::map<RegionId, MachineId>& heads) const;
   // Requires leading(). Asks another replica to lead. This hub goes on until that one has a higher
   // ballot, so if it still leads after a while, ask again.
   void HandOver(RegionId successor);
@@ -97,6 +102,8 @@ class Agreement {
   [[nodiscard]] bool may_vote() const;
   // Whether this hub is a recovered replica, with all of its ledger's chapters.
   [[nodiscard]] bool voting() const;
+  // The same, but for being a replica. If the next change names it, it votes with no recovery.
+  [[nodiscard]] bool fit_to_vote() const;
   // The leader that this hub has heard lately, which may be itself, and its ballot. Ballots rise.
   [[nodiscard]] std::optional<RegionId> leader() const;
   [[nodiscard]] Ballot ballot() const;

@@ -19,6 +19,11 @@ void Campaign::OnHandover(Ballot ballot) {
              follower_.leader().has_value();
 }
 
+void Campaign::OnVotersChanged(bool led) {
+  Stop();
+  invited_ = led;
+}
+
 bool Campaign::Due(Instant now) {
   const Quorum& quorum = acceptor_.quorum();
   const Ballot last = std::max<Ballot>(follower_.ballot(), acceptor_.record().promised());

@@ -19,6 +19,8 @@ class Campaign {
   void OnMessage(std::optional<VoterId> from, const Message& message, Instant now);
   // It counts only for the next Advance, and only if that ballot is still the one followed.
   void OnHandover(Ballot ballot);
+  // Support from the old voters no longer counts. The hub that `led` them asks for none.
+  void OnVotersChanged(bool led);
   void ForgetHandover() { invited_ = false; }
   // The ballot to take, once a majority supports it. Requires a voter that is not leading.
   std::optional<Ballot> Advance(Instant now);

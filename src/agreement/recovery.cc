@@ -3,29 +3,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "agreement/epochs.h"
 #include "agreement/timing.h"
 #include "base/check.h"
 
 namespace headwater::paxos {
 namespace {
 
-// A formatted replica takes it without announcing it, so no recovery may pick it.
-constexpr std::uint64_t kFirstEpoch = 1;
-constexpr std::uint64_t kMachines = kMaxStripes + kMaxSpares;
-
-// Two machines of a region may recover at once. With one epoch, both would vote.
-std::uint64_t EpochAfter(std::uint64_t newest, std::optional<MachineId> machine) {
-  if (!machine) return std::max(newest, kFirstEpoch) + 1;
-  return (newest / kMachines + 1) * kMachines + *machine;
-}
-
 std::string MoreReplicas(std::size_t count) {
   return std::to_string(count) + (count == 1 ? " more replica" : " more replicas");
-}
-
-// The machine that announced this epoch, in a region with spares.
-MachineId MachineOfEpoch(std::uint64_t epoch) {
-  return static_cast<std::uint32_t>(epoch < kMachines ? 0 : epoch % kMachines);
 }
 
 }  // namespace
@@ -40,7 +26,16 @@ Recovery::Recovery(Acceptor& acceptor, DiskTrust trust, std::optional<MachineId>
   const proto::AcceptorRecord& record = acceptor.record();
   const bool formatted = trust == DiskTrust::kFormatted ||
                          (trust == DiskTrust::kCurrent && record.epoch() == 0 && !record.blank());
-  Begin(formatted ? Stage::kIntroducing : Stage::kLearning);
+  Begin(formatted && record.changes() == 0 ? Stage::kIntroducing : Stage::kLearning);
+}
+
+void Recovery::OnVotersChanged(bool has_served) {
+  if (acceptor_.SeatedElsewhere() && stage_ != Stage::kLearning && (announced_ || has_served))
+    displaced_ = true;
+  intact_ = acceptor_.voter();
+  announced_ = vouched_ = false;
+  processes_.clear();
+  Begin(intact_ || displaced_ || !acceptor_.replica() ? Stage::kDone : Stage::kLearning);
 }
 
 void Recovery::Begin(Stage stage) {
@@ -158,6 +153,7 @@ void Recovery::Advance(Instant now) {
   InspectOwnDisk();
   if (stage_ == Stage::kIntroducing && reports().size() >= acceptor_.quorum().majority()) {
     TakeEpoch(kFirstEpoch);
+    acceptor_.Edit().clear_emptied();
     Finish();
   }
   if (stage_ == Stage::kLearning && MayBeHead() && MayAnnounce()) {
@@ -193,6 +189,7 @@ void Recovery::TryToAdopt() {
     if (!acceptor_.Backs(inherited.ballot() == 0 ? nullptr : &manifest)) return;
     acceptor_.SetVote(inherited);
     acceptor_.Edit().set_doubtful_index(manifest.index());
+    if (acceptor_.voted().voters().empty()) acceptor_.Edit().clear_emptied();
     return machine_ ? ClaimTenure() : Finish();
   }
 }

@@ -19,6 +19,8 @@ class Recovery {
   // Takes in every message's news of this replica's other lives. `has_served`: this process
   // has been known to be the hub.
   void NoticeOwnPast(bool has_served);
+  // A recovery is valid only for one set of voters.
+  void OnVotersChanged(bool has_served);
   void OnRecover(RegionId from, const Message::Recover& request);
   void OnTestimony(VoterId from, const Message& message, Instant now);
   void Advance(Instant now);

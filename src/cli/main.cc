@@ -26,6 +26,7 @@ int Main(int count, char** words) {
   AddDrain(line);
   AddHistory(line);
   AddVouch(line);
+  AddVoters(line);
   AddUp(line);
   AddStatus(line);
   AddLedger(line);

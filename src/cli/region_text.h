@@ -14,7 +14,7 @@ struct RegionShape {
   std::uint32_t spares = 0;
   double budget_mbit_s = 0;
   int base_port = 0;   // For a host that has no ports in use.
-  bool added = false;  // To a run whose replicas are fixed.
+  bool added = false;  // To a run that has begun, so without a vote.
 };
 
 // `region` is NAME or NAME=HOST,... `ports` has the first free one of each host, before and after.

@@ -51,6 +51,16 @@ std::string FigureLines(const Diagnosis& found) {
   return text;
 }
 
+// Empty if every region votes.
+std::string VotersLine(const proto::Picture& picture) {
+  std::vector<std::string> names;
+  for (const proto::Picture::Region& region : picture.regions()) {
+    if (region.replica()) names.push_back(Printable(region.name()));
+  }
+  if (std::cmp_equal(names.size(), picture.regions_size())) return "";
+  return fmt::format("Voters: {}.\n", fmt::join(names, ", "));
+}
+
 std::string Headline(const proto::Picture& picture, const Diagnosis& found) {
   std::string text = fmt::format("Run {} is {}", picture.run(),
                                  found.state == "stalled" ? "STALLED" : found.state);
@@ -69,7 +79,7 @@ std::string Headline(const proto::Picture& picture, const Diagnosis& found) {
              found.leader ? "Led by " + Printable(*found.leader) : "No hub leads", found.voting,
              found.replicas, Short(found.goodput_tokens_s), found.working_sites,
              found.working_sites == 1 ? "" : "s") +
-         HealthLine(found) + FigureLines(found);
+         VotersLine(picture) + HealthLine(found) + FigureLines(found);
 }
 
 Row RowOf(const proto::Picture& picture, std::uint32_t id, const Diagnosis& found, bool striped) {

@@ -199,11 +199,6 @@ RegionConfig ReadRegion(const toml::table& table, std::uint32_t stripes, Mistake
       "budget_mbit_s", "the Mbit/s that the hub may use on its WAN link, from 0.001 to 1e7",
       [](double budget) { return budget >= 0.001 && budget <= 1e7; });
   region.caps = ReadCaps(section);
-  if (region.removed && region.replica) {
-    section.Refuse("removed",
-                   "left out, as this region votes; only one with replica = false can "
-                   "leave a run");
-  }
   return region;
 }
 
@@ -221,6 +216,18 @@ void CheckBudgets(const toml::array& tables, const ClusterConfig& config, Mistak
   }
 }
 
+// Only the ledger knows who was demoted, but no demotion leaves so few.
+void CheckRemovals(const toml::array& tables, const ClusterConfig& config, Mistake& mistake) {
+  if (std::ranges::count(config.regions, false, &RegionConfig::removed) >= kFewestVoters) return;
+  for (const RegionId id : config.replicas()) {
+    if (!config.regions[id].removed) continue;
+    mistake.Note(tables[id].source(),
+                 fmt::format("'{}' can't be removed, as this region votes and fewer than {} would "
+                             "remain",
+                             config.regions[id].name, kFewestVoters));
+  }
+}
+
 void ReadRegions(const Section& top, Mistake& mistake, ClusterConfig& config) {
   const toml::node* node = top.Find("region");
   if (node == nullptr || !node->is_array_of_tables() || node->as_array()->size() > kMaxRegions) {
@@ -231,6 +238,7 @@ void ReadRegions(const Section& top, Mistake& mistake, ClusterConfig& config) {
   for (const toml::node& table : *node->as_array()) {
     config.regions.push_back(ReadRegion(*table.as_table(), config.stripes, mistake, taken));
   }
+  CheckRemovals(*node->as_array(), config, mistake);
   CheckBudgets(*node->as_array(), config, mistake);
   if (const std::size_t count = config.replicas().size(); count == 0 || count > kMaxVoters) {
     mistake.Note(node->source(),

@@ -24,7 +24,14 @@ std::string ForbiddenChange(const ClusterConfig& running, const ClusterConfig& w
           id + 1, before.name);
     }
     if (wanted.regions[id].replica != before.replica) {
-      return fmt::format("replica of '{}' can't change", before.name);
+      return fmt::format(
+          "replica of '{}' can't change: it says who voted when the run began, and "
+          "`headwater promote` and `demote` change the voters",
+          before.name);
+    }
+    if (!before.removed && wanted.regions[id].removed && running.voters().has(id)) {
+      return fmt::format("'{}' can't be removed while it votes: run `headwater demote` first",
+                         before.name);
     }
     if (before.removed && !wanted.regions[id].removed) {
       return fmt::format("'{}' must stay removed: it can come back under a new name", before.name);

@@ -180,9 +180,10 @@ class Machine final : public Hub {
   std::optional<Ending> Watch(StripeHost& host) {
     const MeshReport mesh = host.mesh().report();
     peers_->OnWan(mesh.isolated);
-    std::vector<RegionId> in_reach = options_.config.replicas();
+    const std::shared_ptr<const ClusterConfig> config = options_.live->get();
+    std::vector<RegionId> in_reach = config->voters().list();
     std::erase_if(in_reach, [&](RegionId id) {
-      return id == options_.self ||
+      return id == options_.self || id >= config->regions.size() ||
              std::ranges::count(mesh.unreachable, id) > std::ranges::count(mesh.relayed, id);
     });
     peers_->OnOtherReplicas(

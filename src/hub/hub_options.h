@@ -22,7 +22,7 @@ struct GivenWeights {
 
 struct HubOptions {
   ClusterConfig config;  // As the process started.
-  std::shared_ptr<const LiveConfig> live;
+  std::shared_ptr<LiveConfig> live;
   RegionId self = 0;
   MachineId machine = 0;
   TlsContext tls;
@@ -43,8 +43,8 @@ struct HubOptions {
   }
   // Whether a head that has yet to recover could, if these other regions vote.
   [[nodiscard]] bool CouldRecoverWith(const std::vector<RegionId>& voters) const {
-    const std::vector<RegionId> replicas = config.replicas();
-    const auto is_replica = [&](RegionId id) { return std::ranges::count(replicas, id) > 0; };
+    const Voters replicas = live->get()->voters();
+    const auto is_replica = [&](RegionId id) { return replicas.has(id); };
     return !is_replica(self) ||
            std::cmp_greater(std::ranges::count_if(voters, is_replica), replicas.size() / 2);
   }

@@ -27,17 +27,27 @@ std::string LiveConfig::refused() const {
   return refused_;
 }
 
+void LiveConfig::Hear(const Voters& voters) {
+  const std::scoped_lock lock(mutex_);
+  if (voters.changes <= config_->later_voters.changes) return;
+  auto next = std::make_shared<ClusterConfig>(*config_);
+  next->later_voters = voters;
+  config_ = std::move(next);
+}
+
 // A text counts once it has been read twice in a row, since a copy may be caught half way.
 void LiveConfig::Watch(const std::stop_token& stop) {
   std::mutex unshared;
   std::unique_lock lock(unshared);
   std::condition_variable_any never;
   std::string last;
-  std::optional<std::string> taken;
+  // A removal that was refused may be allowed among other voters.
+  std::optional<std::pair<std::string, Voters>> taken;
   while (!never.wait_for(lock, stop, kLookEvery, [&] { return stop.stop_requested(); })) {
     const Result<std::string> text = ReadClusterText(file_);
     const std::string& seen = text.ok() ? *text : text.error().message;
-    if (std::exchange(last, seen) == seen && std::exchange(taken, seen) != seen) Take(text);
+    const std::pair offer(seen, get()->later_voters);
+    if (std::exchange(last, seen) == seen && std::exchange(taken, offer) != offer) Take(text);
   }
 }
 
@@ -55,6 +65,7 @@ void LiveConfig::Take(const Result<std::string>& text) {
   const std::scoped_lock lock(mutex_);
   refused_ = std::move(change.refused);
   if (change.taken.empty()) return;
+  change.config.later_voters = config_->later_voters;
   config_ = std::make_shared<const ClusterConfig>(std::move(change.config));
 }
 

@@ -18,10 +18,12 @@ class LiveConfig {
  public:
   LiveConfig(const ClusterConfig& config, RegionId self, std::filesystem::path file);
 
-  // A change gives another pointer. Only `regions` ever differs.
+  // A change gives another pointer. Only `regions` and `later_voters` ever differ.
   [[nodiscard]] std::shared_ptr<const ClusterConfig> get() const;
   // What the file has that is not in force, and why. Empty if nothing.
   [[nodiscard]] std::string refused() const;
+  // Ignores a set that is no newer than the one that it has.
+  void Hear(const Voters& voters);
 
  private:
   void Watch(const std::stop_token& stop);

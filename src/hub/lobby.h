@@ -63,6 +63,10 @@ class Lobby final : private HubView, private StripeView, private regional::SiteC
   Status Vouch() override { return NotReady(); }
   Result<bool> Record(const proto::Evaluation& /*evaluation*/) override { return NotReady(); }
   Result<Held> Hold(std::uint64_t /*version*/) override { return NotReady(); }
+  Result<proto::Answer::Electorate> Electorate(
+      const std::optional<proto::VoterWish>& /*wish*/) override {
+    return NotReady();
+  }
   [[nodiscard]] StripeId stripe() const override { return assignment_.stripe; }
   [[nodiscard]] std::vector<std::string> addresses() const override { return {}; }
   Result<std::vector<TensorSpec>> Tensors() override { return NotReady(); }

@@ -56,6 +56,7 @@ class RunningHead final : private HubView, public StripeHost {
                               return std::max(rates.mean_out_mbit_s, rates.mean_in_mbit_s) *
                                      config().stripes;
                             }});
+    options.live->Hear(head_->voter_desk().voters());
     life_.OnProgress({.votes = head_->agreement().may_vote()});
     Take(links_->crew().TakeTurn().value());
     assignment().peers.NoteDrain(assignment().stint, drain_mark_.drained());
@@ -168,7 +169,6 @@ class RunningHead final : private HubView, public StripeHost {
   // Call before anything else is posted to the control thread.
   void CallWitnesses(JournalContents& contents) {
     const HubOptions& options = assignment().options;
-    if (!options.config.regions[options.self].replica) return;
     DiskJournal& journal = store().journal();
     Witnesses& witnesses = links_->witnesses();
     const std::size_t spares = options.machines().size() - options.config.stripes;
@@ -181,6 +181,9 @@ class RunningHead final : private HubView, public StripeHost {
                         (contents.old_copy || witnesses.KnowOfMore(journal));
     Control([&] {
       journal.SetWitness([&](std::uint64_t stamp, bool binds) {
+        // After a change of voters, any hub may vote or have voted.
+        const Voters voters = head_->voter_desk().voters();
+        if (voters.changes == 0 && !voters.has(options.self)) return;
         witnesses.Tell(stamp, journal.entries());
         if (binds) witnesses.Await();
       });
@@ -254,6 +257,7 @@ class RunningHead final : private HubView, public StripeHost {
     }
     head_->OnTick();
     SettleAll();
+    assignment().options.live->Hear(head_->voter_desk().voters());
     if (drain_mark_.EndsWith(head_->incarnation())) head_->Drain(false);
     if (shift_.region != nullptr) {
       shift_.region->SetOtherRegions(
@@ -470,6 +474,19 @@ class RunningHead final : private HubView, public StripeHost {
       // Only its grant settles the deltas of the process before it.
       const bool settled = head_->at_rest() && head_->incarnation() != 0;
       return Rest{level && settled, chosen, was_drained, head_->unclosed()};
+    });
+  }
+
+  Result<proto::Answer::Electorate> Electorate(
+      const std::optional<proto::VoterWish>& wish) override {
+    return Ask([this, wish]() -> Result<proto::Answer::Electorate> {
+      if (!head_->serving() || (wish && !head_->agreement().leader())) return NotReady();
+      if (wish) HW_TRY(head_->voter_desk().Ask(*wish));
+      proto::Answer::Electorate answer;
+      answer.mutable_voters()->set_changes(head_->voter_desk().voters().changes);
+      answer.mutable_voters()->set_regions(head_->voter_desk().voters().regions);
+      answer.set_waits_for(head_->voters_wait_for());
+      return answer;
     });
   }
 

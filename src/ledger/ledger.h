@@ -107,6 +107,7 @@ class Ledger {
   // The versions that restores made, in order.
   [[nodiscard]] const std::vector<std::uint64_t>& restores() const { return state_.restores; }
   [[nodiscard]] const Outage& last_outage() const { return state_.last_outage; }
+  [[nodiscard]] const Seating& seating() const { return state_.seating; }
   [[nodiscard]] RegionStanding standing(RegionId region) const;
   [[nodiscard]] const data::Positions& positions() const { return state_.positions; }
   [[nodiscard]] Books books(RegionId region) const;

@@ -48,6 +48,7 @@ void LedgerState::Take(const proto::Manifest& manifest, const Digest& digest) {
   HW_CHECK(tip.Take(manifest, digest).ok());
   if (tip.size == 1) origin = digest;
   progress = After(progress, manifest);
+  seating.Take(manifest);
   health.Take(manifest);
   positions.Follow(manifest);
   TakeWork(*this, manifest);

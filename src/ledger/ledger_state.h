@@ -9,6 +9,7 @@
 #include "data/positions.h"
 #include "ledger/ledger_tip.h"
 #include "ledger/run_health.h"
+#include "ledger/seating.h"
 #include "store/storage.h"
 #include "work/books.h"
 #include "work/outage.h"
@@ -32,6 +33,7 @@ struct LedgerState {
   std::uint64_t chapter_entries = kChapterEntries;
   LedgerTip tip;
   Digest origin;
+  Seating seating;
   Progress progress;
   proto::ModelSpec model;
   proto::ModelSpec later_constants;
@@ -59,7 +61,7 @@ struct LedgerState {
   }
   [[nodiscard]] LedgerIndex IndexOf(VersionNumber version) const;
 
-  friend HW_FIELDS(LedgerState, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r);
+  friend HW_FIELDS(LedgerState, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s);
 };
 
 Progress After(Progress progress, const proto::Manifest& manifest);

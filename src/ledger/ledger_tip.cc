@@ -6,6 +6,7 @@
 #include "base/convert.h"
 #include "base/layout.h"
 #include "base/try.h"
+#include "config/config.h"
 #include "work/figures.h"
 
 namespace headwater {
@@ -30,6 +31,22 @@ Status CheckVersion(const proto::Manifest& manifest, VersionNumber next_version)
     const Result<Layout> layout = Layout::Of(FromProto(manifest.model()));
     if (!layout.ok()) return Refusal(manifest, "has a bad model: " + layout.error().message);
   }
+  return {};
+}
+
+Status CheckVoters(const proto::Manifest& manifest) {
+  if (manifest.voters().empty()) return {};
+  const auto count = static_cast<std::uint32_t>(manifest.voters_size());
+  bool valid = count >= kFewestVoters && count <= kMaxVoters;
+  std::uint32_t next = 0;
+  for (const proto::Seat& seat : manifest.voters()) {
+    valid = valid && seat.region() >= next && seat.region() < kMaxRegions &&
+            seat.machine() < kMaxStripes + kMaxSpares;
+    next = seat.region() + 1;
+  }
+  if (!valid) return Refusal(manifest, "names an impossible set of voters");
+  // Only the old voters would have stored that version.
+  if (manifest.has_payload()) return Refusal(manifest, "changes the voters and makes a version");
   return {};
 }
 
@@ -82,6 +99,7 @@ Status LedgerTip::Take(const proto::Manifest& manifest, const Digest& digest) {
     if (evaluation.version() >= versions || !CheckFigures(evaluation).ok())
       return Refusal(manifest, "has an impossible evaluation");
   }
+  HW_TRY(CheckVoters(manifest));
   for (const proto::Version& version : manifest.attested()) {
     if (version.number() < attested || version.number() >= versions) {
       return Refusal(manifest,

@@ -46,6 +46,8 @@ wire::Hello HelloFor(const ClusterConfig& config) {
   for (const RegionId replica : config.replicas()) hello.add_replicas(replica);
   hello.set_regions_digest(DigestOf(AsBytes(names)).low);
   hello.set_replicas_digest(DigestOf(AsBytes(replicas)).low);
+  hello.set_voter_changes(config.later_voters.changes);
+  hello.set_voters(config.later_voters.regions);
   hello.set_max_staleness(config.max_staleness);
   hello.set_own_rule(!config.whitens());
   hello.set_last_stripe(config.stripes - 1);

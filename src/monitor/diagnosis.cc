@@ -19,6 +19,8 @@ using Region = Picture::Region;
 
 // A link's pace starts at about 90% of its budget.
 constexpr double kThinShare = 0.5;
+// Longer than a reboot, or a machine's replacement.
+constexpr double kLongDeadS = 30 * 60;
 
 bool Leads(const Picture& picture, std::uint32_t id) {
   const HubSummary& hub = picture.regions(static_cast<int>(id)).hub();
@@ -268,6 +270,21 @@ std::vector<std::string> NotesOn(const Picture& picture, const Region& region,
   return notes;
 }
 
+void NoteLostVoters(const Picture& picture, Diagnosis& found) {
+  for (const Region& region : picture.regions()) {
+    const bool dead = !region.has_hub() && region.out_of_reach_s() >= kLongDeadS;
+    if (!region.replica() || !(region.removed() || dead)) continue;
+    found.notes.push_back(
+        {region.name(),
+         fmt::format("it has a vote, but {}. To replace it, `headwater promote` another region, "
+                     "and then run `headwater demote DIR --region {}`",
+                     region.removed() ? "the cluster file removes it"
+                                      : fmt::format("has been out of reach for {:.0f} minutes",
+                                                    region.out_of_reach_s() / 60),
+                     region.name())});
+  }
+}
+
 }  // namespace
 
 Diagnosis Diagnose(const Picture& picture) {
@@ -292,6 +309,7 @@ Diagnosis Diagnose(const Picture& picture) {
   if (const std::string mismatch = HubProtocolMismatch(picture); !mismatch.empty()) {
     found.notes.push_back({"", mismatch + "; finish the upgrade"});
   }
+  if (found.leader) NoteLostVoters(picture, found);
   if (!NamesWhere(picture, HasFullDisk).empty()) {
     found.notes.push_back(
         {"",

@@ -73,6 +73,8 @@ proto::MachineFiles FilesOf(const ClusterConfig& config, const std::string& refu
     files.add_caps(DigestOfCaps(region));
   }
   files.set_removed_regions(RemovedRegions(config));
+  files.mutable_voters()->set_changes(config.later_voters.changes);
+  files.mutable_voters()->set_regions(config.later_voters.regions);
   for (const StartKey& key : StartKeys(config)) files.add_start_keys(key.digest);
   if (!refused_change.empty()) {
     files.add_troubles("its cluster file is not all in force: " + refused_change);

@@ -47,7 +47,7 @@ class Families {
 };
 
 void AddAgreement(const HubStatus& status, const ClusterConfig& config, Families& out) {
-  out.Add("replicas", "Replicas in the cluster file.", config.replicas().size());
+  out.Add("replicas", "Regions that have a vote.", config.voters().size());
   out.Add("recovered", "Whether the hub may answer from its disk.", status.recovered);
   out.Add("voting", "Whether the hub is a recovered replica.", status.voting);
   out.Add("has_leader", "Whether the hub has heard a leader lately.", status.leader.has_value());
@@ -236,7 +236,7 @@ std::string WhyNotReady(const HubStatus& status, const ClusterConfig& config) {
       status.leaders_version &&
       status.applied.value_or(Version()).number + kReadyLag >= status.leaders_version;
   const bool ready = !status.stalled && !status.stopping && status.recovered && status.leader &&
-                     current && (status.voting || !config.regions.at(status.self).replica);
+                     current && (status.voting || !config.voters().has(status.self));
   if (ready) return status.lacking.empty() ? StripeRefusal(status) : status.lacking;
   return status.waiting_for.empty() ? "it is recovering" : status.waiting_for;
 }

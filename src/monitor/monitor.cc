@@ -109,6 +109,9 @@ void Monitor::Run(const std::stop_token& stop) {
     std::optional<std::string> line;
     if (now >= sample_at) {
       trends_.Add(status, now);
+      for (const RegionId id : status.mesh.unreachable) out_of_reach_since_.try_emplace(id, now);
+      std::erase_if(out_of_reach_since_,
+                    [&](const auto& each) { return Reachable(status.mesh, each.first); });
       line = trouble_log_.Take(status, trends_.rates().period_s, now);
       sample_at = now + Trends::kEvery;
     }
@@ -169,7 +172,9 @@ proto::Picture Monitor::Look(const proto::Look& look) {
   for (RegionId id = 0; id < config_.regions.size(); ++id) {
     proto::Picture::Region& region = *picture.add_regions();
     region.set_name(config_.regions[id].name);
-    region.set_replica(config_.regions[id].replica);
+    region.set_replica(config_.voters().has(id));
+    if (const auto since = out_of_reach_since_.find(id); since != out_of_reach_since_.end())
+      region.set_out_of_reach_s(static_cast<float>(ToSeconds(Clock::now() - since->second)));
     region.set_removed(config_.regions[id].removed);
     const Survey::Heard* heard = surveyed ? survey_.heard(id) : nullptr;
     if (id == status.self) {

@@ -61,6 +61,7 @@ class Monitor {
   Trends trends_;
   TroubleLog trouble_log_;
   Survey survey_;
+  std::map<RegionId, Instant> out_of_reach_since_;
   std::map<RegionId, proto::SurveyMessage::Body> questions_;  // The newest of each peer.
 
   // Last, so that their threads end first.

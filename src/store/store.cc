@@ -27,7 +27,8 @@ Result<DiskOwner> CheckOwner(const Path& folder, const JournalScan& scan, const 
                fmt::format("{} is from a run with the regions [{}], and the cluster file now has "
                            "[{}]. Other majorities or another order could lose a version, so put "
                            "the file back. A region with replica = false may be appended. To "
-                           "change the others, export the model and start a new run "
+                           "change who votes, use `headwater promote` and `demote`. For another "
+                           "order, export the model and start a new run "
                            "with `headwater init --from`",
                            folder.string(), found.regions, owner.regions)};
 }

@@ -23,6 +23,8 @@ COMMANDS = [
     "budget",
     "cap",
     "uncap",
+    "promote",
+    "demote",
     "add-region",
     "remove-region",
     "issue",

@@ -59,6 +59,8 @@ def test_every_example_works(start, tmp_path, monkeypatch):
         "backup",
     ):
         output(*example(command))
+    assert "was removed" in call(*example("promote")).stderr
+    assert "doesn't vote" in call(*example("demote"), "--timeout-s=60").stderr
     assert "has begun already" in call(*example("begin")).stderr
     assert "isn't recovering" in call(*example("vouch")).stderr
     end(site)

@@ -70,6 +70,15 @@ TEST_F(ConfigChangeTest, TakesNothingFromAFileWithOtherVotersOrAnotherOrder) {
   }
 }
 
+TEST_F(ConfigChangeTest, RemovesARegionOnlyIfItHasNoVoteByTheLedger) {
+  wanted_.regions[0].removed = true;
+  EXPECT_THAT(Change().refused, HasSubstr("'north' can't be removed while it votes"));
+  running_.later_voters = Voters::Of({1, 2, 3}, 5);
+  EXPECT_EQ(Change().taken, "'north' is removed");
+  wanted_.regions[1].removed = true;
+  EXPECT_THAT(Change().refused, HasSubstr("'south' can't be removed while it votes"));
+}
+
 TEST(ConfigEditTest, SetsAKeyAndKeepsTheRest) {
   std::string text = WithRegionKey(std::string(kFile), 0, "budget_mbit_s", "7.7");
   EXPECT_THAT(text, HasSubstr("\nbudget_mbit_s = 7.7  # Paid for.\n"));

@@ -21,7 +21,7 @@ def test_every_shipped_scenario_loads(file):
 
 def test_the_main_job_is_read_as_written():
     scenario = load_scenario(SCENARIOS / "halvard-faults.toml")
-    assert (len(scenario.sites), scenario.majority, scenario.disks_at_risk) == (96, 5, 2)
+    assert (len(scenario.sites), len(scenario.replicas), scenario.disks_at_risk) == (96, 8, 2)
     assert [site.step_ms for site in scenario.sites[12:14]] == [600, 400]
     assert {region.budget_mbit_s for region in scenario.regions} == {7.7}
     round_trips = scenario.round_trips_ms().values()

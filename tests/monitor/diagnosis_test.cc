@@ -25,6 +25,7 @@ class DiagnosisTest : public testing::Test {
       proto::Picture::Region& region = *picture.add_regions();
       region.set_name(known.name);
       region.set_replica(known.replica);
+      if (hub == hubs_.end()) region.set_out_of_reach_s(out_of_reach_s_);
       if (hub != hubs_.end()) *region.mutable_hub() = Summarize(hub->second, rates_, config_);
     }
     EXPECT_TRUE(IsValid(picture));
@@ -38,6 +39,7 @@ class DiagnosisTest : public testing::Test {
   ClusterConfig config_ = SampleConfig(3);
   std::map<RegionId, HubStatus> hubs_{
       {0, SampleStatus(0)}, {1, SampleStatus(1)}, {2, SampleStatus(2)}};
+  float out_of_reach_s_ = 0;
   Rates rates_{.period_s = 2, .goodput_tokens_s = 500, .trained_tokens_s = 170};
 };
 
@@ -49,6 +51,17 @@ TEST_F(DiagnosisTest, AHealthyRunAdvancesWithNothingToNote) {
   EXPECT_EQ(found.working_sites, 6);
   EXPECT_EQ(found.goodput_tokens_s, 500);
   EXPECT_TRUE(found.notes.empty());
+}
+
+TEST_F(DiagnosisTest, AVoterThatHasLongBeenDeadIsToBeReplaced) {
+  const auto advice = NoteOn("r2", "headwater demote DIR --region r2");
+  hubs_.erase(2);
+  out_of_reach_s_ = 600;
+  EXPECT_THAT(Look().notes, Not(advice));
+  out_of_reach_s_ = 3600;
+  EXPECT_THAT(Look().notes, advice);
+  config_.regions[2].replica = false;
+  EXPECT_THAT(Look().notes, Not(advice));
 }
 
 TEST_F(DiagnosisTest, ABareMajorityAdvancesWithAWarning) {

@@ -127,6 +127,10 @@ class FakeHub final : public HubView {
   Result<Rest> Drain(bool /*drained*/) override { return Rest{}; }
   Status Vouch() override { return {}; }
   Result<bool> Record(const proto::Evaluation& /*evaluation*/) override { return true; }
+  Result<proto::Answer::Electorate> Electorate(
+      const std::optional<proto::VoterWish>& /*wish*/) override {
+    return proto::Answer::Electorate();
+  }
   Result<std::vector<TensorSpec>> Tensors() override { return layout->tensors(); }
   Result<Version> VersionAt(std::uint64_t /*number*/) override { return Newest(); }
   Result<proto::DataAnswer> Data(const proto::DataQuery& /*query*/) override {

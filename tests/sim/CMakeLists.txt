@@ -29,4 +29,13 @@ add_test(NAME sim.life COMMAND headwater-sim --kind life --seeds 1..2000 --jobs 
 set_tests_properties(sim.life sim.placement sim.uneven sim.sites sim.rot.hubs sim.rot.stripes sim.agreement sim.hubs sim.stripes sim.spares.agreement sim.spares.hubs
                      sim.copies.vouching sim.copies.stripes
                      sim.data sim.spares.data sim.spares.stripes sim.spares.sites sim.spares.vouching PROPERTIES PROCESSORS 2 TIMEOUT 1200)
+function(voters_test name seeds)
+  add_test(NAME sim.voters.${name} COMMAND headwater-sim --voters --seeds 1..${seeds} --jobs 2 ${ARGN})
+  set_tests_properties(sim.voters.${name} PROPERTIES PROCESSORS 2 TIMEOUT 1200)
+endfunction()
+voters_test(agreement 2000 --kind agreement)
+voters_test(spares 1000 --kind agreement --spares --copies --vouching)
+voters_test(hubs 100 --kind hubs)
+voters_test(stripes 30 --kind stripes --spares)
+voters_test(data 20 --kind data)
 add_subdirectory(checks)

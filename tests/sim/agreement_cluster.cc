@@ -36,8 +36,8 @@ class BareHub : public Process, private AgreementHost {
         self_(world.RegionOf(host)),
         propose_chance_(propose_chance),
         journal_(world, host),
-        agreement_({self_, world.regions(), world.quorum().replicas(), world.random().Next(),
-                    world.MachineOf(host)},
+        agreement_({self_, world.regions(), world.voter_sets().front().list(),
+                    world.random().Next(), world.MachineOf(host)},
                    journal_.Contents(), journal_, *this, world.now()) {
     FollowLedger();
   }
@@ -45,11 +45,14 @@ class BareHub : public Process, private AgreementHost {
   void OnTick() override {
     Holds(nullptr);
     agreement_.OnTick(world_.now());
+    if (agreement_.can_propose() && wish_) ProposeChange(*wish_);
     if (agreement_.can_propose() && world_.random().Chance(propose_chance_)) Propose();
   }
 
   // At any moment and to any replica, which is more than a hub dares.
   void Vouch() override { std::ignore = agreement_.Vouch(world_.now()); }
+
+  void WishVoters(const proto::VoterWish& wish) override { wish_ = wish; }
 
   bool Leave() override {
     const std::vector<RegionId>& replicas = world_.quorum().replicas();
@@ -138,6 +141,26 @@ class BareHub : public Process, private AgreementHost {
     agreement_.Propose(manifest, world_.now());
   }
 
+  // It looks at the other hubs, where a real leader reads their reports.
+  void ProposeChange(const proto::VoterWish& wish) {
+    if (!agreement_.ledger().version()) return;
+    if (wish.changes() != agreement_.ledger().seating().changes()) return;
+    const Voters voters = world_.voter_sets().at(wish.changes()).Toggled(wish.region());
+    std::map<RegionId, MachineId> heads;
+    for (const RegionId region : voters.list()) {
+      const Machine& machine = world_.holder(region);
+      const auto holds = [&](const Digest& name) { return machine.disk.HoldsSealed(name); };
+      if (machine.process && machine.process->agreement().fit_to_vote() &&
+          machine.process->agreement().ledger().seating().changes() == wish.changes() &&
+          std::ranges::all_of(chain_.names(), holds)) {
+        heads[region] = machine.head;
+      }
+    }
+    if (heads.size() < voters.majority() || (wish.votes() && !heads.contains(wish.region())))
+      return;
+    agreement_.Propose(agreement_.ChangeTo(voters, heads), world_.now());
+  }
+
   // Puts it on some disks, which need include neither a majority nor this one.
   void AddPayload(proto::Manifest& manifest) {
     Random& random = world_.random();
@@ -159,6 +182,7 @@ class BareHub : public Process, private AgreementHost {
   SimJournal journal_;
   Agreement agreement_;
   PayloadChain chain_;
+  std::optional<proto::VoterWish> wish_;
   std::size_t held_ = 0;  // The disk has the payloads of this many versions, from the first.
   std::array<Instant, 2> fetch_at_;  // For the ledger's payloads, and for a proposal's.
 };

@@ -16,13 +16,17 @@ LedgerChecker::LedgerChecker(World& world, Rebuilds rebuilds)
 void LedgerChecker::OnBoot(HostId host) {
   const RegionId region = world_.RegionOf(host);
   const bool proven = world_.machine(host).disk.journal.trust == DiskTrust::kCurrent;
-  if (!proven && !world_.quorum().VoterIdOf(region)) shown_[region] = chosen_.size();
+  // One that was demoted may not know it yet, and recover as a voter does.
+  const auto voted_in = [region](const Voters& voters) { return voters.has(region); };
+  if (!proven && std::ranges::none_of(world_.voter_sets(), voted_in))
+    shown_[region] = chosen_.size();
   seen_[host] = {.shown = shown_[region]};
 }
 
 void LedgerChecker::Take(const proto::Manifest& manifest) {
   World::Require(chosen_.Admits(manifest).ok(), "two ledgers have forked");
   chosen_.Append(manifest);
+  world_.Follow(chosen_);
   heads_.push_back(chosen_.head());
   snapshots_.try_emplace(chosen_.snapshot().index, chosen_.snapshot().bytes);
   durable_at_ = {};
@@ -80,7 +84,7 @@ void LedgerChecker::Check(HostId host) {
 // lose. A head may yet vote for what its stripe has lost, until it has heard of that.
 void LedgerChecker::CheckDurable() {
   durable_at_ = world_.now() + std::chrono::milliseconds(500);
-  const auto holders = std::ranges::count_if(world_.quorum().replicas(), [&](RegionId replica) {
+  const auto counts = [&](RegionId replica) {
     Machine& machine = world_.holder(replica);
     const bool holds = Keeps(machine.disk);
     if (holds && machine.rotten && machine.process && !machine.disk.Flipped()) {
@@ -89,9 +93,20 @@ void LedgerChecker::CheckDurable() {
     }
     if (holds || !world_.Impaired(replica)) return holds;
     return !world_.sound_disks() || AnyHeadKeeps(replica);
-  });
-  World::Require(holders >= world_.quorum().majority(),
+  };
+  // The old voters chose a change, and the new ones must have had the version before it.
+  const Voters& choosers = world_.choosers();
+  World::Require(std::ranges::count_if(choosers.list(), counts) >= choosers.majority(),
                  "the newest version can't be rebuilt on a majority of the replicas");
+  if (!world_.voters_change()) return;
+  // Any other hub may come to vote, so its disk must be seen to be made good too.
+  for (RegionId region = 0; region < world_.regions(); ++region) counts(region);
+  const auto has_version = [&](RegionId region) {
+    return rebuilds_(world_.holder(region).disk) || world_.Impaired(region);
+  };
+  World::Require(
+      std::ranges::count_if(world_.quorum().replicas(), has_version) >= world_.quorum().majority(),
+      "the newest version can't be rebuilt on a majority of the new voters");
 }
 
 // With its own workers, or with those that have since joined the holder.

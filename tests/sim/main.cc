@@ -35,6 +35,7 @@ struct Options {
   bool uneven = false;
   bool vouching = false;
   bool copies = false;
+  bool voters = false;
   bool trace = false;
 };
 
@@ -70,7 +71,7 @@ void RunSeed(ClusterMaker make, std::uint64_t seed, const Options& options) {
   const bool has_sites = options.kind == "sites" || options.kind == "data";
   World world(seed,
               {options.kind == "stripes" || (has_sites && seed % 3 == 0), options.spares,
-               options.rot, options.uneven, options.vouching, options.copies},
+               options.rot, options.uneven, options.vouching, options.copies, options.voters},
               options.trace);
   if (make == nullptr) return options.kind == "life" ? RunLife(world) : RunPlacement(world);
   const std::unique_ptr<Cluster> cluster = make(world);
@@ -81,8 +82,9 @@ void RunSeed(ClusterMaker make, std::uint64_t seed, const Options& options) {
     cluster->Check(host);
     if (world.spares()) nemesis.Notice(host);
   });
-  world.RunUntil(kFaultTime, [] { return false; });
+  world.RunUntil(kFaultTime * (options.voters ? 3 : 1), [] { return false; });
   nemesis.Relent();
+  if (options.voters) nemesis.FinishChanges();
   RequireProgress(world, *cluster, "no progress after the faults ended", &nemesis);
   if (world.spares()) {
     // A dead machine's announcement may still displace a head.
@@ -106,6 +108,10 @@ void RunSeed(ClusterMaker make, std::uint64_t seed, const Options& options) {
     RequireProgress(world, *cluster, "no progress with a bare majority", nullptr,
                     /*bare_majority=*/true);
   }
+  if (options.voters) {
+    nemesis.ReplaceDeadVoters();
+    RequireProgress(world, *cluster, "no progress once the dead voters were replaced");
+  }
 }
 
 int Run(const Options& options, ClusterMaker make) {
@@ -121,7 +127,8 @@ int Run(const Options& options, ClusterMaker make) {
       replay = "headwater-sim --kind " + options.kind + (options.spares ? " --spares" : "") +
                (options.rot ? " --rot" : "") + (options.uneven ? " --uneven" : "") +
                (options.vouching ? " --vouching" : "") + (options.copies ? " --copies" : "") +
-               " --seeds " + std::to_string(seed) + " --trace\n";
+               (options.voters ? " --voters" : "") + " --seeds " + std::to_string(seed) +
+               " --trace\n";
       try {
         RunSeed(make, seed, options);
       } catch (const Violation& violation) {
@@ -181,6 +188,9 @@ int Main(int argc, char** argv) {
                "Damage every replica's disk at once, but no record's last good copy");
   app.add_flag("--uneven", options.uneven, "Up to 32 unequal regions, and faults that repeat")
       ->excludes(spares);
+  app.add_flag("--voters", options.voters,
+               "Replace every voter, and strike the leader in each change")
+      ->excludes("--rot");
   CLI::Option* jobs = app.add_option("--jobs", options.jobs, "Threads")->check(CLI::Range(1, 1024));
   app.add_flag("--trace", options.trace, "Print every fault and message")->excludes(jobs);
   CLI11_PARSE(app, argc, argv);

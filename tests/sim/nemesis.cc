@@ -71,6 +71,7 @@ Nemesis::Nemesis(World& world, Cluster& cluster)
     });
   }
   world.After(random_.Seconds(0, 8), [this] { Strike(); });
+  if (world.voters_change()) BeginChanges();
 }
 
 void Nemesis::Relent() {
@@ -97,7 +98,8 @@ void Nemesis::Operate() {
     const Process* process = world_.holder(region).process.get();
     return process != nullptr && process->waiting_for().find(what) != std::string::npos;
   };
-  const std::vector<RegionId>& replicas = world_.quorum().replicas();
+  const std::vector<RegionId> replicas =
+      Voters{.regions = world_.choosers().regions | world_.voter_sets().back().regions}.list();
   const bool asked = std::ranges::any_of(
       replicas, [&](RegionId region) { return asks(region, "waits for an operator"); });
   // With no disk lost, damaged or replaced, waiting for an operator would be a bug.
@@ -327,7 +329,8 @@ void Nemesis::VouchIfTrue(HostId host, Duration delay) {
     world_.AfterOn(host, {}, [this, host](Process& process) {
       const Machine& machine = world_.machine(host);
       Region& region = world_.region(world_.RegionOf(host));
-      if (machine.bad_disk || machine.disk.Record().tenure() < region.voted_under) return;
+      const std::uint64_t changes = process.agreement().ledger().seating().changes();
+      if (machine.bad_disk || world_.TenureOf(host, changes) < region.voted_under[changes]) return;
       // Nor does one give that word to two machines.
       for (const HostId other : world_.HostsOf(world_.RegionOf(host))) {
         if (other != host && world_.machine(other).vouched) return;
@@ -415,6 +418,7 @@ void Nemesis::Harm(HostId host, Loss loss, std::optional<StripeId> only) {
   const std::vector<Disk>& old = old_disks_[host];
   if (loss == Loss::kRecentWrites && old.empty()) loss = Loss::kDisk;
   if (loss >= Loss::kDisk && (world_.sound_disks() || !MayLoseDisk(host))) loss = Loss::kPower;
+  if (loss == Loss::kRecentWrites && !MayGetOldDisk(world_.RegionOf(host))) loss = Loss::kDisk;
 
   const Disk empty{.journal = {.trust = DiskTrust::kNone}};
   const Disk& other = loss == Loss::kRecentWrites ? old[random_.Below(old.size())] : empty;
@@ -428,6 +432,8 @@ void Nemesis::Harm(HostId host, Loss loss, std::optional<StripeId> only) {
     const bool with_journal = only.value_or(0) == 0;
     machine.bad_disk = machine.bad_disk || with_journal;
     machine.rotten = !with_journal || (only && machine.rotten) || machine.disk.Flipped();
+    // A hub that doesn't vote recovers before it has the payloads.
+    if (world_.voters_change()) machine.rotten = true;
   }
   constexpr std::array kNames = {"crashes", "loses power", "loses its disk", "gets an old disk"};
   world_.Trace(host, "== " + Naming(only) + kNames.at(static_cast<std::size_t>(loss)));
@@ -436,11 +442,13 @@ void Nemesis::Harm(HostId host, Loss loss, std::optional<StripeId> only) {
 bool Nemesis::MayLoseDisk(HostId host) {
   if (world_.rot() && AnyRot(world_)) return false;  // It might have the last good copy.
   const RegionId region = world_.RegionOf(host);
-  const paxos::Quorum& quorum = world_.quorum();
-  const auto others = std::ranges::count_if(quorum.replicas(), [&](RegionId replica) {
-    return replica != region && world_.Impaired(replica);
+  std::vector<Voters> sets = wished_;
+  sets.insert(sets.end(), {world_.choosers(), world_.voter_sets().back()});
+  return std::ranges::all_of(sets, [&](const Voters& voters) {
+    return !voters.has(region) || WithinRollbacks(voters, [&](RegionId replica) {
+      return replica == region || world_.Impaired(replica);
+    });
   });
-  return !quorum.VoterIdOf(region) || others < quorum.rollbacks();
 }
 
 void Nemesis::Boot(HostId host) {

@@ -26,6 +26,10 @@ class Nemesis {
   void CutOffForLong();
   // Kills the leader and other hubs for good, leaving a bare majority. Returns false if it can't.
   bool KillMinority();
+  // With no faults: goes on until each of the first voters has been demoted, and then stops.
+  void FinishChanges();
+  // With no faults: promotes living hubs and demotes the dead, as far as there are any to promote.
+  void ReplaceDeadVoters();
   // With spares, call after each step of a process.
   void Notice(HostId host);
 
@@ -74,6 +78,20 @@ class Nemesis {
   void EndTakeovers(RegionId id);
   [[nodiscard]] bool Settled(RegionId region);
   [[nodiscard]] bool HasNewestTenure(HostId host);
+  [[nodiscard]] bool Votes(const Process& process) const;
+
+  // These are in voter_changes.cc.
+  void BeginChanges();
+  void KeepChanging();
+  void WatchChanges();
+  void ReturnToNamedMachines();
+  RegionId NextToChange();
+  // Asks a hub to give that region a vote, or to take it away.
+  void AskToChange(RegionId region);
+  void ChangeNow(RegionId region);
+  [[nodiscard]] bool KnowsVoters(const Process& process) const;
+  [[nodiscard]] bool MayGetOldDisk(RegionId region);
+  static bool WithinRollbacks(const Voters& voters, const std::function<bool(RegionId)>& is_bad);
 
   // Ends the process when it says that it may, or at the deadline, and then calls `then`.
   void AwaitLeaving(HostId host, Instant deadline, const std::function<void(bool finished)>& then);
@@ -104,6 +122,12 @@ class Nemesis {
   std::vector<Fault> faults_;
   std::vector<std::vector<Disk>> old_disks_;  // For each host.
   bool whole_hubs_move_ = false;  // With sound disks: all stripes are replaced, or only the head.
+
+  bool changing_voters_ = false;
+  std::uint32_t wanted_voters_ = 0;
+  std::vector<RegionId> to_change_;  // Two operators may have different wishes.
+  std::vector<Voters> wished_;       // The sets that may come next.
+  std::uint64_t struck_changes_ = 0;
 };
 
 }  // namespace headwater::sim

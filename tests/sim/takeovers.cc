@@ -162,23 +162,32 @@ void Nemesis::Notice(HostId host) {
   });
 }
 
+// Among the present voters, or would if it were promoted.
+bool Nemesis::Votes(const Process& process) const {
+  if (!world_.voters_change()) return process.agreement().voting();
+  return KnowsVoters(process) && process.agreement().fit_to_vote();
+}
+
 // A replaced head that votes can only yield, so it may run on.
 bool Nemesis::Settled(RegionId region) {
   const Machine& holder = world_.holder(region);
-  if (!holder.process || !holder.process->agreement().voting()) return false;
-  if (holder.disk.Record().epoch() < world_.region(region).newest) return false;
+  if (!holder.process || !Votes(*holder.process)) return false;
+  // An open change may name the machine that this one replaces.
+  if (world_.change_is_open()) return false;
+  const proto::AcceptorRecord record = holder.disk.Record();
+  const bool saved = record.changes() == world_.voter_sets().back().changes;
+  if ((saved ? record.epoch() : 0) < world_.region(region).newest) return false;
   return std::ranges::all_of(world_.HostsOf(region), [&](HostId host) {
     const Machine& other = world_.machine(host);
     return &other == &holder || !other.process || other.stripe_gone.front() ||
-           other.process->agreement().voting();
+           (Votes(*other.process) && other.process->agreement().voting());
   });
 }
 
 bool Nemesis::HasNewestTenure(HostId host) {
-  const std::uint64_t own = world_.machine(host).disk.Record().tenure();
-  return std::ranges::all_of(world_.HostsOf(world_.RegionOf(host)), [&](HostId other) {
-    return world_.machine(other).disk.Record().tenure() <= own;
-  });
+  const std::uint64_t own = world_.TenureOf(host);
+  return std::ranges::all_of(world_.HostsOf(world_.RegionOf(host)),
+                             [&](HostId other) { return world_.TenureOf(other) <= own; });
 }
 
 // Past r, or with two replicas, a region may have to go back to the machine that has its data.
@@ -188,7 +197,7 @@ void Nemesis::EndTakeovers(RegionId id) {
   const bool fixed = !paxos::HeadsMayMove(world_.quorum().size());
   const HostId best = std::ranges::max(hosts, {}, [this](HostId host) {
     const Machine& machine = world_.machine(host);
-    return std::pair(machine.disk.Record().tenure(), machine.head == 0);
+    return std::pair(world_.TenureOf(host), machine.head == 0);
   });
   if ((!world_.sound_disks() && !fixed) || !world_.quorum().VoterIdOf(id)) {
     for (const HostId host : hosts) Retire(host, random_.Seconds(0, kLongestToStopS));

@@ -30,6 +30,9 @@ class WholeHub : public WanProcess {
   [[nodiscard]] bool superseded() const override { return head().superseded(); }
   void Drain(bool drained) override { head_->Drain(drained); }
   void Wish(Random& random) override;
+  void WishVoters(const proto::VoterWish& wish) override {
+    if (head_->serving()) std::ignore = head_->voter_desk().Ask(wish);
+  }
   void Vouch() override { std::ignore = head_->Vouch(); }
   void LoseWorker(StripeId stripe) override;
   void GainWorker(StripeId stripe) override;

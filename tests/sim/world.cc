@@ -14,8 +14,13 @@ constexpr std::size_t kMostReplicas = 8;
 // Small clusters come up most, since their quorums have the least slack.
 std::size_t DrawRegions(Random& random, const Shape& shape) {
   if (shape.regions > 0) return shape.regions;
+  if (shape.voters) return random.OneOf<std::size_t>({4, 4, 5, 5, 6, 6, 7, 9});
   if (shape.uneven) return random.OneOf<std::size_t>({3, 5, 5, 8, 8, 12, 20, 32});
   return random.OneOf<std::size_t>({1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7, 8, 9});
+}
+
+std::size_t DrawFirstVoters(Random& random, std::size_t regions) {
+  return std::min(regions - 1, random.OneOf<std::size_t>({2, 3, 3, 3, 4, 5, 8}));
 }
 
 std::vector<RegionId> DrawReplicas(Random& random, std::size_t regions, std::size_t given) {
@@ -47,7 +52,10 @@ World::World(std::uint64_t seed, Shape shape, bool trace)
       rot_(shape.rot),
       vouching_(shape.vouching),
       copies_(shape.copies),
-      quorum_(DrawReplicas(random_, regions_.size(), shape.replicas)),
+      voters_change_(shape.voters),
+      quorum_(
+          DrawReplicas(random_, regions_.size(),
+                       shape.voters ? DrawFirstVoters(random_, regions_.size()) : shape.replicas)),
       links_(machines_.size() * machines_.size()),
       now_(kEpoch) {
   const double longest_s = random_.OneOf({0.05, 0.1, 0.2});
@@ -69,7 +77,39 @@ std::optional<MachineId> World::MachineOf(HostId host) const {
   return spares() ? std::optional(machines_[host].head) : std::nullopt;
 }
 
+void World::Follow(const Ledger& chosen) {
+  chosen_size_ = chosen.size();
+  const Seating& seating = chosen.seating();
+  if (seating.changes() == seatings_.back().changes()) return;
+  seatings_.push_back(seating);
+  voter_sets_.push_back(seating.voters());
+  quorum_ = paxos::Quorum(seating.voters().list());
+  for (Region& region : regions_) region.newest = 0;
+  for (const auto& [region, machine] : seating.seats) {
+    Trace(region, "== is a replica from now on, on machine " + std::to_string(machine));
+    if (holder(region).head != machine) regions_[region].changing = true;
+  }
+}
+
+const Voters& World::choosers() const {
+  const bool changed = seatings_.size() > 1 && seatings_.back().changed_at.back() == chosen_size_;
+  return voter_sets_.rbegin()[changed ? 1 : 0];
+}
+
+std::uint64_t World::TenureOf(HostId host, std::uint64_t changes) const {
+  const proto::AcceptorRecord record = machines_[host].disk.Record();
+  const auto& seats = seatings_.at(changes).seats;
+  const bool named =
+      seats.contains(RegionOf(host)) && seats.at(RegionOf(host)) == machines_[host].head;
+  return std::max<std::uint64_t>(record.changes() == changes ? record.tenure() : 0, named ? 1 : 0);
+}
+
 bool World::Impaired(RegionId region) {
+  // After a change, a disk that was only formatted counts as empty.
+  if (voters_change_ && chosen_size_ > 0) {
+    const Disk& disk = holder(region).disk;
+    if (disk.journal.acceptor.empty() || disk.Record().emptied()) return true;
+  }
   return regions_[region].changing || holder(region).bad_disk || holder(region).rotten;
 }
 
@@ -242,14 +282,20 @@ void SimJournal::Mend(const LedgerEntries& entries) {
 
 void SimJournal::SaveAcceptor(const std::string& record, bool recovered) {
   Machine& machine = world_.machine(host_);
-  if (world_.Effect(host_) && recovered) machine.bad_disk = false;
-  machine.disk.SaveAcceptor(record, recovered);
-  if (!world_.spares() || !world_.alive(host_)) return;
   proto::AcceptorRecord saved;
   saved.ParseFromString(record);
+  const proto::Manifest vote = ManifestOf(saved.accepted().manifest());
+  if (!vote.voters().empty()) world_.OnVoteForChange(vote.index());
+  // It must recover again among the new voters, and says that it votes only then.
+  const bool in_doubt = !vote.voters().empty() && saved.doubtful_index() >= vote.index();
+  if (world_.Effect(host_) && recovered && !in_doubt) machine.bad_disk = false;
+  machine.disk.SaveAcceptor(record, recovered);
+  if (!world_.spares() || !world_.alive(host_)) return;
   Region& region = world_.region(world_.RegionOf(host_));
-  region.newest = std::max(region.newest, saved.epoch());
-  if (saved.recovered()) region.voted_under = std::max(region.voted_under, saved.tenure());
+  if (saved.changes() == world_.voter_sets().back().changes)
+    region.newest = std::max(region.newest, saved.epoch());
+  std::uint64_t& voted_under = region.voted_under[saved.changes()];
+  if (saved.recovered()) voted_under = std::max(voted_under, saved.tenure());
 }
 
 }  // namespace headwater::sim

@@ -10,6 +10,7 @@
 
 #include "agreement/agreement.h"
 #include "agreement/quorum.h"
+#include "proto/global.pb.h"
 #include "sim/disk.h"
 #include "sim/random.h"
 
@@ -42,6 +43,8 @@ class Process {
   virtual void Wish(Random& /*random*/) {}
   // As an operator does. The hub may refuse.
   virtual void Vouch() = 0;
+  // The same. It must be repeated.
+  virtual void WishVoters(const proto::VoterWish& /*wish*/) {}
   // A worker's process ends, and later another starts, while the head runs on.
   virtual void LoseWorker(StripeId /*stripe*/) {}
   virtual void GainWorker(StripeId /*stripe*/) {}
@@ -75,11 +78,12 @@ struct Machine {
 };
 
 struct Region {
-  HostId holder = 0;              // The host that is started again when it is down.
-  bool changing = false;          // A takeover has begun, and the holder isn't yet the only voter.
-  std::uint64_t newest = 0;       // The highest epoch that any of its heads has saved.
-  std::uint64_t voted_under = 0;  // The highest tenure of a disk that has voted.
-  double bytes_per_s = 0;         // Its link's, each way.
+  HostId holder = 0;         // The host that is started again when it is down.
+  bool changing = false;     // A takeover has begun, and the holder isn't yet the only voter.
+  std::uint64_t newest = 0;  // The highest epoch that any of its heads has saved.
+  // For each set of voters, the highest tenure of a disk that has voted.
+  std::map<std::uint64_t, std::uint64_t> voted_under;
+  double bytes_per_s = 0;  // Its link's, each way.
   // When each stripe's share of the link has taken in all that is on its way.
   std::array<Instant, kMostStripes> received_at;
 };
@@ -91,6 +95,7 @@ struct Shape {
   bool uneven = false;    // Up to 32 regions, whose links and rounds are far apart.
   bool vouching = false;  // With spares: an operator vouches for heads in the middle of takeovers.
   bool copies = false;    // With spares: most of them start from a copy of the stripe.
+  bool voters = false;    // An operator keeps replacing the voters.
   std::size_t regions = 0;    // Drawn if zero.
   std::size_t replicas = 0;   // The first regions. Drawn if zero.
   std::uint32_t stripes = 1;  // Unless `striped` draws them.
@@ -144,6 +149,23 @@ class World {
   [[nodiscard]] bool Impaired(RegionId region);
   [[nodiscard]] std::uint32_t stripes() const { return stripes_; }
   [[nodiscard]] const paxos::Quorum& quorum() const { return quorum_; }
+  [[nodiscard]] bool voters_change() const { return voters_change_; }
+  // All that there have been. The last is quorum()'s.
+  [[nodiscard]] const std::vector<Voters>& voter_sets() const { return voter_sets_; }
+  // Call with each manifest that is chosen.
+  void Follow(const Ledger& chosen);
+  // Whether a change of voters has a vote, and its index is undecided.
+  [[nodiscard]] bool change_is_open() const { return change_voted_at_ > chosen_size_; }
+  void OnVoteForChange(std::uint64_t index) {
+    change_voted_at_ = std::max(change_voted_at_, index);
+  }
+  // Of the newest manifest. They differ from quorum() if that changed the voters.
+  [[nodiscard]] const Voters& choosers() const;
+  // Of the host's disk, after that many changes. The machine that a change names has at least 1.
+  [[nodiscard]] std::uint64_t TenureOf(HostId host, std::uint64_t changes) const;
+  [[nodiscard]] std::uint64_t TenureOf(HostId host) const {
+    return TenureOf(host, seatings_.back().changes());
+  }
   [[nodiscard]] bool tracing() const { return trace_; }
   Random& random() { return random_; }
   Weather& weather() { return weather_; }
@@ -194,7 +216,12 @@ class World {
   bool rot_;
   bool vouching_;
   bool copies_;
+  bool voters_change_;
   paxos::Quorum quorum_;
+  std::vector<Voters> voter_sets_{Voters::Of(quorum_.replicas())};
+  std::vector<Seating> seatings_{1};
+  std::uint64_t chosen_size_ = 0;
+  std::uint64_t change_voted_at_ = 0;
   std::vector<Link> links_;
   Weather weather_;
   Instant now_;

@@ -104,6 +104,7 @@ def unchecked_in(record: Record) -> list[str]:
         ),
         "the backups, since none was finished": only(record.actions, "backup")
         or all(event.do != "backup" for event in record.scenario.events),
+        "changes of voters, since none was confirmed": len(only(record.actions, "voters")) != 1,
         "the links as specified, since the emulator fell behind and lost packets": not overflowed,
         "the events at their times, since the lab itself stalled; the machine may be overloaded": (
             not only(record.actions, "stall")

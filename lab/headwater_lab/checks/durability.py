@@ -45,11 +45,12 @@ def on_a_majority_of_disks(record: Record) -> Iterator[str]:
     newest = record.sightings[-1][1]
     version = newest["version"]
     disks = only(record.actions, "disk")
-    replicas = record.scenario.replicas
+    voter_sets = record.history.phases[-1].voter_sets
+    replicas = set[Region]().union(*voter_sets)
     holders = {r for r in replicas if _hub_holds(r, disks, newest)}
     made_after = record.acknowledged[version - 1] if version else record.begin
     excused = {r for r in replicas if any(t > made_after for t in record.disk_losses(r))}
-    if len(holders | excused) < record.scenario.majority:
+    if not any(2 * len((holders | excused) & voters) > len(voters) for voters in voter_sets):
         listed = ", ".join(f"{disk['name']} {disk['found'].get('version')}" for disk in disks)
         yield (
             f"version {version} was acknowledged, but only {len(holders)} of {len(replicas)} "

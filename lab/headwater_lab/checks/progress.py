@@ -166,13 +166,13 @@ def _versions_possible(record: Record) -> list[spans.Span]:
     A rebooted replica may need more than a bare majority to recover, so it counts only once it has,
     or while every replica is there to help it.
     """
-    replicas = record.scenario.replicas
-    rebooting = {region: _rebooting(record, region) for region in replicas}
+    rebooting = {region: _rebooting(record, region) for region in record.scenario.ever_voting}
 
     def quorum(phase: Phase) -> bool:
-        present = [region for region in replicas if region in phase.connected]
-        ready = [region for region in present if not spans.overlap(rebooting[region], *phase.span)]
-        return len(present) == len(replicas) or len(ready) >= record.scenario.majority
+        replicas = set[Region]().union(*phase.voter_sets)
+        present = replicas & phase.connected
+        ready = {region for region in present if not spans.overlap(rebooting[region], *phase.span)}
+        return present == replicas or phase.is_majority(ready)
 
     with_work = [
         spans.common(record.history.connected(region), _working(record, region))
@@ -189,8 +189,8 @@ def versions_go_on(record: Record) -> Iterator[str]:
             f(record, gap) for f in (patience.for_version_s, patience.for_catching_up_s)
         )
         lately = record.history.during(gap[0] - catch_up_s, gap[1])
-        steady = [r for r in record.scenario.replicas if all(r in p.connected for p in lately)]
-        if len(steady) < record.scenario.majority:
+        steady = {r for r in record.scenario.regions if all(r in p.connected for p in lately)}
+        if not all(phase.is_majority(steady) for phase in lately):
             limit_s += catch_up_s
         if gap[1] - gap[0] > limit_s:
             yield (

@@ -25,7 +25,7 @@ from headwater_lab.scenarios.table import shown
 # What a host does to its processes is dated this much earlier, so that no other host's clock can
 # put the effect before the cause.
 MOST_SKEW_S = 0.1
-AS_THEY_ARE = ("exit", "stall", "usage", "disk", "loss")
+AS_THEY_ARE = ("exit", "stall", "usage", "disk", "loss", "voters")
 DATED_EARLIER = ("process", "control", "disk_lost")
 
 

@@ -30,6 +30,15 @@ class Phase:
         return self.runs(site.name) and not any(site.name in sites for sites in faults)
 
     @cached_property
+    def voter_sets(self) -> list[set[Region]]:
+        """Two while a change is under way, since either may be in force."""
+        sets = [{self.scenario.regions[index] for index in one} for one in self.conditions.voters]
+        return sets or [set(self.scenario.replicas)]
+
+    def is_majority(self, regions: set[Region]) -> bool:
+        return all(2 * len(regions & voters) > len(voters) for voters in self.voter_sets)
+
+    @cached_property
     def connected(self) -> set[Region]:
         """The regions whose hubs reach a running replica that itself reaches a majority."""
         hubs = {region for region in self.scenario.regions if self.runs(region.hub)}
@@ -37,7 +46,9 @@ class Phase:
         out: set[Region] = set()
         for hub in hubs:
             with_one_relay = set().union(*(near[relay] for relay in near[hub]))
-            if hub.replica and sum(r.replica for r in with_one_relay) >= self.scenario.majority:
+            if all(hub in voters for voters in self.voter_sets) and self.is_majority(
+                with_one_relay
+            ):
                 out |= with_one_relay
         return out
 
@@ -83,7 +94,13 @@ class History:
 
 def _copy_of(now: Conditions) -> Conditions:
     return Conditions(
-        dict(now.states), now.links, now.cuts, dict(now.slow), dict(now.poison), dict(now.broken)
+        dict(now.states),
+        now.links,
+        now.cuts,
+        dict(now.slow),
+        dict(now.poison),
+        dict(now.broken),
+        voters=now.voters,
     )
 
 
@@ -93,6 +110,8 @@ def _apply(line: Line, now: Conditions) -> bool:
     elif line["event"] == "network":
         now.links = [Link(**link) for link in line["links"]]
         now.cuts = {(a, b) for a, b in line["cuts"]}
+    elif line["event"] == "voters":
+        now.voters = line["sets"]
     elif line["event"] == "control":
         for key, table in (("slow", now.slow), ("poison", now.poison), ("broken", now.broken)):
             table.pop(line["name"], None)

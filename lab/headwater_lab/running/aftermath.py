@@ -4,7 +4,6 @@ import json
 import os
 import shutil
 from collections import defaultdict
-from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -15,13 +14,13 @@ from headwater_lab.records.record import only
 from headwater_lab.running.backups import open_backups
 from headwater_lab.running.process import Argument, Programs, call, flags
 from headwater_lab.running.schedule import Say
-from headwater_lab.scenarios.scenario import Machine, Model, Scenario
+from headwater_lab.scenarios.scenario import Model, Scenario
 
 EARLIER_MARKS_BYTES = 64_000_000
 
 
 def examine(scenario: Scenario, folder: RunFolder, programs: Programs, say: Say) -> None:
-    open_disks(scenario.machines, folder, programs)
+    open_disks(scenario, folder, programs)
     open_backups(scenario, folder, programs)
     snapshots = snapshots_of(scenario, folder)
     if scenario.model.kind == "synthetic":
@@ -51,11 +50,11 @@ def _cores() -> int:
     return len(os.sched_getaffinity(0))
 
 
-def open_disks(machines: Iterable[Machine], folder: RunFolder, programs: Programs) -> None:
+def open_disks(scenario: Scenario, folder: RunFolder, programs: Programs) -> None:
     """Opens the disks of each replica apart from all others."""
     disks: dict[str, list[Path]] = defaultdict(list)
-    for machine in machines:
-        if machine.region.replica and folder.disk(machine).exists():
+    for machine in scenario.machines:
+        if machine.region in scenario.ever_voting and folder.disk(machine).exists():
             disks[machine.region.hub].append(folder.disk(machine))
     commands: list[list[Argument]] = [
         [programs["headwater"], "verify", *folders, "--json"] for folders in disks.values()

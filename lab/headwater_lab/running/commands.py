@@ -111,6 +111,12 @@ class Commands:
         enter = self.places.enter.get(region.observer, ())
         return Process(command_line(command, enter), self.folder.backup_log(region), {})
 
+    def change_voters(self, do: str, region: Region) -> Process:
+        command: list[Argument] = [self.programs["headwater"], do, self.folder.cluster]
+        command += flags(region=region.name, timeout_s=5)
+        enter = self.places.enter.get(self.scenario.regions[0].observer, ())
+        return Process(command_line(command, enter), self.folder.log("voters"), {})
+
     def site(self, site: Site) -> Process:
         scenario, model = self.scenario, self.scenario.model
         settings: dict[str, Argument] = {

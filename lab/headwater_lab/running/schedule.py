@@ -43,7 +43,7 @@ class Schedule:
         self._faults.append(fault)
         named = (f"leader ({self.leader().name})" if t == "leader" else t for t in event.targets)
         text = f"{event.do} {shorten(', '.join(named), 100, placeholder=' and more')}"
-        if event.do not in ("rot", "restore", "backup"):
+        if event.do not in ("rot", "restore", "backup", "promote", "demote"):
             text += " for good" if event.for_s is None else f" for {event.for_s:g} s"
         self._say(f"{elapsed_s:5.0f} s  {text}")
         append_line(self._folder.actions, "fault", text=text)
@@ -55,6 +55,9 @@ class Schedule:
         if event.do == "backup":
             for region in fault.regions:
                 self._cluster.back_up(self._scenario.regions[region], event.for_s)
+        if event.do in ("promote", "demote"):
+            for region in fault.regions:
+                self._cluster.change_voters(event.do, self._scenario.regions[region])
         if event.do in ("wipe", "old_disk"):
             self._cluster.set_states(dict.fromkeys(fault.processes, DOWN))
             for name in fault.processes:
@@ -63,7 +66,7 @@ class Schedule:
 
     def _copy_disks(self, index: int, event: Event) -> None:
         """Any replica may lead by the time that the event comes."""
-        faults = [resolve(self._scenario, event, leader) for leader in self._scenario.replicas]
+        faults = [resolve(self._scenario, event, leader) for leader in self._scenario.ever_voting]
         for name in sorted({name for fault in faults for name in fault.processes}):
             self._cluster.copy_disk(name, self._copy_path(index, name))
 

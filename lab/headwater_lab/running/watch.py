@@ -54,4 +54,4 @@ class Watch:
     def leader(self, running: Callable[[Region], bool]) -> Region:
         """The running replica that most running hubs follow, or any if none leads."""
         votes = Counter(name for region, name in self._leaders.items() if running(region))
-        return max(self._scenario.replicas, key=lambda r: (running(r), votes[r.name]))
+        return max(self._scenario.ever_voting, key=lambda r: (running(r), votes[r.name]))

@@ -4,12 +4,13 @@ import random
 from typing import Any
 
 from headwater_lab.scenarios.scenario import Scenario
-from headwater_lab.scenarios.scenario_file import parse_scenario
+from headwater_lab.scenarios.scenario_file import DEFAULT_REPLICAS, parse_scenario
 
 DURATION_S = 60
 FAULTS_FROM_S, FAULTS_UNTIL_S = 3, 32  # The calm that follows shows whether everything heals.
 LONGEST_FAULT_S = 14
 VALUES_PER_SITE = 2048
+SWAPS = 3  # Of voters.
 NAMES = ("oslo", "tokyo", "lima", "cairo", "perth", "quebec", "delhi", "lagos", "dublin")
 STRIPES = (None, 1, 2, 2, 3, 4)  # None leaves the scenario alone, and 1 gives it spares.
 KINDS = {"kill": 5, "pause": 3, "partition": 3, "cut": 2, "link": 2, "slow": 1, "poison": 1}
@@ -65,6 +66,27 @@ def add_backups(source: Table) -> Table:
             del event["for_s"]
         events.append(event)
     return source | {"event": sorted(source["event"] + events, key=lambda event: event["at_s"])}
+
+
+def add_voter_changes(source: Table) -> Table:
+    """Swaps of voters amid the scenario's faults, with a new region that loses no disk.
+    The leader is killed at about each swap."""
+    dice = random.Random(f"voters {source['seed']}")
+    voters = [region["name"] for region in source["region"] if region["replica"]]
+    dice.shuffle(voters)
+    comes = "newcomer"
+    region = {"name": comes, "sites": 0, "budget_mbit_s": 8.0, "mbit_s": 8.0, "replica": False}
+    events: list[Table] = []
+    for at_s in sorted(_seconds(dice, FAULTS_FROM_S, FAULTS_UNTIL_S) for _ in range(SWAPS)):
+        steps = [("promote", comes), ("demote", voters[0])]
+        for do, name in reversed(steps) if len(voters) == DEFAULT_REPLICAS else steps:
+            events.append({"at_s": at_s, "do": do, "target": [f"region:{name}"]})
+        kill = {"at_s": _seconds(dice, at_s, at_s + 4), "for_s": _seconds(dice, 0.2, 3)}
+        events.append(kill | {"do": "kill", "target": ["leader"]})
+        voters.append(comes)
+        comes = voters.pop(0)
+    events = sorted(source["event"] + events, key=lambda event: event["at_s"])
+    return source | {"region": [*source["region"], region], "event": events}
 
 
 def _add_machines(dice: random.Random, source: Table, stripes: int) -> None:

@@ -28,6 +28,8 @@ class Conditions:
     slow: dict[str, float] = field(default_factory=dict)
     poison: dict[str, str] = field(default_factory=dict)
     broken: dict[str, str] = field(default_factory=dict)
+    # The sets of regions of which one votes. Empty while those are the scenario's replicas.
+    voters: list[list[int]] = field(default_factory=list, kw_only=True)
 
 
 def resolve(scenario: Scenario, event: Event, leader: Region) -> Fault:

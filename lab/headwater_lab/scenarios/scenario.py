@@ -152,8 +152,10 @@ class Scenario:
         return [region for region in self.regions if region.replica]
 
     @property
-    def majority(self) -> int:
-        return len(self.replicas) // 2 + 1
+    def ever_voting(self) -> list[Region]:
+        """The regions that may have a vote at some time."""
+        promotes = any(event.do == "promote" for event in self.events)
+        return list(self.regions) if promotes else self.replicas
 
     @property
     def disks_at_risk(self) -> int:

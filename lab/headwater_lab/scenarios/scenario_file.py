@@ -72,6 +72,8 @@ EVENT_KEYS = {
     "old_disk": ("age_s",),
     "rot": (),
     "restore": (),
+    "promote": (),
+    "demote": (),
     "backup": (),
     "partition": ("one_way",),
     "cut": ("one_way",),

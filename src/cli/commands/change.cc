@@ -8,12 +8,15 @@
 #include "cli/cluster_folder.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/credentials.h"
+#include "cli/hub_finder.h"
 #include "cli/region_text.h"
 #include "config/config_edit.h"
 #include "region/applicant.h"
 
 namespace headwater {
 namespace {
+
+constexpr Duration kAskHubsFor = std::chrono::seconds(5);
 
 struct Arguments {
   std::string dir;
@@ -170,18 +173,27 @@ Status RunAddRegion(const Arguments& arguments) {
   return {};
 }
 
+// With no hub to ask, it goes by the file. A hub that runs refuses a file that removes a voter.
+Status CheckHasNoVote(const ClusterFolder& cluster, RegionId id) {
+  const RegionConfig& region = cluster.config.regions[id];
+  const auto all = cluster.Select("");
+  HW_TRY(all);
+  const std::optional<proto::Picture> picture =
+      HubFinder(cluster, *all, kAskHubsFor).Look(proto::Look::TROUBLED_SITES, /*once=*/true);
+  const bool known = picture && std::cmp_less(id.value(), picture->regions_size());
+  if (!(known ? picture->regions(static_cast<int>(id)).replica() : region.replica)) return {};
+  return Error{
+      ErrorCode::kRefused,
+      fmt::format("region {:?} votes{}; run `headwater demote` for it first", region.name,
+                  known ? "" : " by the cluster file, and no hub answers to say otherwise")};
+}
+
 Status RunRemoveRegion(const Arguments& arguments) {
   auto edit = Edit::Begin(arguments.dir);
   HW_TRY(edit);
   const auto region = edit->cluster().FindMember(arguments.region);
   HW_TRY(region);
-  if (edit->cluster().config.regions[*region].replica) {
-    return Error{
-        ErrorCode::kRefused,
-        fmt::format("region {:?} votes, and the voters are fixed for a run. Stop its sites "
-                    "and keep its hub, or export the model and start a new run",
-                    arguments.region)};
-  }
+  HW_TRY(CheckHasNoVote(edit->cluster(), *region));
   edit->Set(*region, "removed", "true");
   HW_TRY(edit->Save("all hubs' machines, those of " + arguments.region + " first"));
   fmt::print(

@@ -21,6 +21,7 @@ void AddDrain(CommandLine& line);
 void AddHistory(CommandLine& line);
 void AddBegin(CommandLine& line);
 void AddVouch(CommandLine& line);
+void AddVoters(CommandLine& line);
 void AddUp(CommandLine& line);
 void AddStatus(CommandLine& line);
 void AddLedger(CommandLine& line);
@@ -46,10 +47,13 @@ struct ReaderArguments {
   Option AddTo(const Command& command) {
     command.AddFolder(dir);
     const Option only = command.Add("--region", &region, "Ask only this region's hub");
+    AddAccessTo(command);
+    return only;
+  }
+  void AddAccessTo(const Command& command) {
     command.Add("--credentials", &credential, "The default is the strongest in DIR/credentials")
         .ShowAs("FILE");
     command.AddTimeout(timeout_s);
-    return only;
   }
 };
 

@@ -9,6 +9,7 @@
 #include "cli/commands/commands.h"
 #include "cli/hub_finder.h"
 #include "cli/output.h"
+#include "cli/voter_questions.h"
 
 namespace headwater {
 namespace {
@@ -66,6 +67,8 @@ class Desk {
     HW_TRY(AskAcknowledged(hub_, timeout_));
     return Until(std::nullopt, [](const proto::History& /*history*/) { return true; });
   }
+
+  Result<Voters> ListVoters() { return AskVoters(hub_); }
 
   // Repeats the wish until the list passes the test.
   template <typename Test>
@@ -164,14 +167,15 @@ bool HoldsPin(const Arguments& at_hub) {
 }
 
 // The ledger says only that a majority once stored it, and disks may have been replaced since.
-Status AwaitPinOnMajority(const Arguments& arguments, Instant deadline) {
+Status AwaitPinOnMajority(const Arguments& arguments, const Voters& voters, Instant deadline) {
   const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
   HW_TRY(cluster);
-  const std::vector<RegionId> replicas = cluster->config.replicas();
+  const std::vector<RegionId> replicas = voters.list();
   std::atomic<std::size_t> holders = 0;
   const auto has_majority = [&] { return holders > replicas.size() / 2; };
   std::vector<std::jthread> askers;
   for (const RegionId replica : replicas) {
+    if (replica >= cluster->config.regions.size()) continue;
     Arguments at_hub = arguments;
     at_hub.region = cluster->config.regions[replica].name;
     askers.emplace_back([&, at_hub]() mutable {
@@ -210,7 +214,11 @@ Status SetPin(const Arguments& arguments, bool pin) {
   const proto::Wish wish = WishFor(pin ? proto::Wish::PIN : proto::Wish::UNPIN, arguments.version);
   const auto after = done(*before) ? before : (*desk)->Until(wish, done);
   HW_TRY(after);
-  if (pin) HW_TRY(AwaitPinOnMajority(arguments, deadline));
+  if (pin) {
+    const Result<Voters> voters = (*desk)->ListVoters();
+    HW_TRY(voters);
+    HW_TRY(AwaitPinOnMajority(arguments, *voters, deadline));
+  }
   if (done(*before)) {
     return Error{ErrorCode::kInvalid, fmt::format("version {} is {}", arguments.version,
                                                   pin ? "pinned already" : "not pinned")};

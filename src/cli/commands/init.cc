@@ -40,8 +40,9 @@ stripes = {stripes}  # K: machines that share a hub's work. See `headwater restr
 # Other hubs dial hub_address. The region's sites and readers dial site_address.
 # budget_mbit_s is what the hub may use of its wide-area link, each way.
 # The first 8 regions vote, unless `replica = false` or `replica = true` says otherwise.
-# Once the run has started, keep the regions' order and the set of replicas as they are. Hubs that
+# Once the run has started, keep the regions' order and each `replica` as they are. Hubs that
 # run follow `headwater budget`, `add-region` and `remove-region`, and the same edits by hand.
+# `headwater promote` and `demote` change who votes, and leave this file alone.
 )";
 
 Result<std::string> ClusterText(const InitArguments& arguments) {

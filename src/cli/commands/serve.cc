@@ -247,6 +247,14 @@ Status RunFormat(const MachineArguments& arguments) {
   HW_TRY(self);
   const auto machine = FindMachine(*cluster, *self, arguments);
   HW_TRY(machine);
+  for (const RegionConfig& region : cluster->config.regions) {
+    if (!region.removed || !region.replica) continue;
+    return Error{ErrorCode::kRefused,
+                 fmt::format("a run can't begin with the removed region {:?} as a voter. After a "
+                             "lost disk, just run `headwater serve`. To start over, first set "
+                             "`replica` in the cluster file to say who votes",
+                             region.name)};
+  }
   const Path mark = cluster->format_mark(*self, *machine);
   const auto formats = cluster->Formats(*self, *machine);
   HW_TRY(formats);

@@ -109,7 +109,7 @@ Status CheckKnownRegions(const Path& data_dir, const ClusterConfig& config) {
   return {};
 }
 
-// The store itself guards those that vote.
+// The store itself guards those that voted first.
 Result<bool> NoteKnownRegions(const Path& data_dir, const ClusterConfig& config,
                               const std::set<RegionId>& in_ledger) {
   const std::string known = ReadKeptText(data_dir / kKnownRegionsFile).value_or(KeptText()).text;
@@ -117,7 +117,7 @@ Result<bool> NoteKnownRegions(const Path& data_dir, const ClusterConfig& config,
   bool all = true;
   for (RegionId id = 0; id < config.regions.size(); ++id) {
     const RegionConfig& region = config.regions[id];
-    if (region.replica) continue;
+    if (region.replica && !region.removed) continue;
     const std::string which = fmt::format("{} {} {} ", config.run, id, region.name);
     if (region.removed || in_ledger.contains(id) || known.find(which) != std::string::npos) {
       text += which + (region.removed ? "removed\n" : "member\n");

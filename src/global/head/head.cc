@@ -44,8 +44,8 @@ Head::Head(const ClusterConfig& config, const HeadOptions& options, const HeadPo
       serving_(context_, agreement_, ports.journal, lockstep_, tenancy_, options.journal.shown),
       leading_(context_, agreement_, lockstep_, data_, agenda_,
                std::bind_front(&Head::SendAgenda, this), ports.unix_time_s),
-      applied_at_(context_.now()),
-      pacer_(config.regions[options.self].replica) {
+      applied_at_(context_.now()) {
+  config_.later_voters = context_.ledger.seating().voters();
   tenancy_.Follow(context_.ledger);
   TakeRegion();
 }
@@ -152,7 +152,7 @@ bool Head::InTouch() const {
 // Until every stripe has answered, a recovery would take a vote's payload for lost.
 bool Head::Informed() const {
   return reports_.complete() ||
-         (attendance_.was_complete() && (agreement_.voting() || !config_.regions[self_].replica));
+         (attendance_.was_complete() && (agreement_.voting() || !config_.voters().has(self_)));
 }
 
 void Head::Advance() {
@@ -249,6 +249,10 @@ bool Head::Holds(const proto::Manifest* next) {
 }
 
 void Head::OnChosen(const proto::Manifest& manifest) {
+  if (context_.ledger.seating().changes() > config_.later_voters.changes) {
+    config_.later_voters = context_.ledger.seating().voters();
+    context_.log.info("the voters are now {}", RegionNames(config_, config_.voters().list()));
+  }
   const bool had_grant = tenancy_.may_show();
   tenancy_.Follow(context_.ledger);
   if (!had_grant && tenancy_.may_show()) serving_.OnGranted();
@@ -329,9 +333,21 @@ bool Head::MayAskForGrant() const {
   if (serving_.caught_up() && !context_.ledger.lacked_chapters().empty()) return true;
   // A head that loses in agreement could win in the ledger, and both would stop. But one that has
   // the newest grant takes it from nobody.
-  if (config_.regions[self_].replica && !agreement_.voting() && !tenancy_.may_show()) return false;
+  if (config_.voters().has(self_) && !agreement_.voting() && !tenancy_.may_show()) return false;
   // Until the hub is whole, a machine that returns may have to win its stripe back.
   return !context_.ledger.version() || serving() || serving_.caught_up();
+}
+
+// As in proto::Report.
+LedgerIndex Head::WholeAt() const {
+  const Ledger& ledger = context_.ledger;
+  const auto lacks = [&](const auto& each) {
+    return ledger.tip().Protects(each.second) && reports_.LackKept(each.first);
+  };
+  const std::optional<VersionNumber> newest = ledger.version();
+  if (!newest || !agreement_.fit_to_vote() || std::ranges::any_of(*ledger.tip().kept, lacks))
+    return 0;
+  return reports_.Rebuild(*newest) ? ledger.size() : ledger.IndexOf(*newest) - 1;
 }
 
 proto::Report Head::MakeReport() {
@@ -365,6 +381,8 @@ proto::Report Head::MakeReport() {
   contributor_->Describe(report);
   report.set_disk_failing(reports_.disk_failing());
   history_.Describe(report);
+  voter_desk_.Describe(report);
+  report.set_whole_at(WholeAt());
   data_.Describe(report);
   evaluations_.Describe(report);
   if (const double budget = config_.regions[self_].budget_mbit_s; budget > 0)
@@ -384,7 +402,7 @@ void Head::Report() {
   if (!leader) return;
   proto::HubMessage message;
   *message.mutable_report() = MakeReport();
-  if (!pacer_.Admit(*message.mutable_report(), context_.now())) return;
+  if (!pacer_.Admit(*message.mutable_report(), config_.voters().has(self_), context_.now())) return;
   if (*leader != context_.self) {
     Send(*leader, message);
   } else if (leading_.OnOwnReport(message.report())) {

@@ -21,6 +21,7 @@
 #include "global/head/shown.h"
 #include "global/head/site_claims.h"
 #include "global/head/tenancy.h"
+#include "global/head/voter_desk.h"
 #include "mesh/wan.h"
 
 namespace headwater {
@@ -94,6 +95,9 @@ class Head : private AgreementHost {
   [[nodiscard]] DataDesk& data() { return data_; }
   [[nodiscard]] EvaluationDesk& evaluations() { return evaluations_; }
   [[nodiscard]] QuarantineDesk& quarantines() { return quarantines_; }
+  [[nodiscard]] VoterDesk& voter_desk() { return voter_desk_; }
+  // What holds up the wish at that desk, by the leader. Empty if nothing is known to.
+  [[nodiscard]] const std::string& voters_wait_for() const { return agenda_.voters_wait_for(); }
   // Requires serving(). Leaves the digest zero if it is no longer known.
   [[nodiscard]] Result<Version> VersionAt(std::uint64_t number) const;
 
@@ -155,6 +159,7 @@ class Head : private AgreementHost {
   void ConfirmAfterGap();
   [[nodiscard]] bool IsCurrent() const;
   [[nodiscard]] bool MayAskForGrant() const;
+  [[nodiscard]] LedgerIndex WholeAt() const;
   proto::Report MakeReport();
   void Report();
 
@@ -178,6 +183,7 @@ class Head : private AgreementHost {
   DataDesk data_{context_};
   EvaluationDesk evaluations_{context_};
   QuarantineDesk quarantines_{context_};
+  VoterDesk voter_desk_{context_};
   Lockstep lockstep_;
   std::unique_ptr<Contributor> contributor_;
   std::unique_ptr<SiteClaims> claims_;

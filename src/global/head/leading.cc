@@ -41,6 +41,8 @@ void Leading::CarryOut(Coordinator::Effects effects, const Own& own) {
     context_.log.info("handing over to {}", context_.config.regions[*effects.successor].name);
     agreement_.HandOver(*effects.successor);
   }
+  if (effects.voters)
+    effects.proposal = agreement_.ChangeTo(effects.voters->voters, effects.voters->heads);
   if (!effects.successor && agreement_.can_propose()) {
     Attest(own, effects.proposal);
     coordinator_.value().AddData(effects.proposal, *data_.Positions(), context_.now());

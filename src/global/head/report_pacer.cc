@@ -17,6 +17,7 @@ std::string NewsIn(proto::Report report) {
   report.clear_relayed();
   report.clear_uptime_s();
   report.clear_applied();
+  report.clear_whole_at();
   report.clear_revision();
   if (report.has_demand()) {
     report.mutable_demand()->clear_index();
@@ -35,13 +36,11 @@ std::string NewsIn(proto::Report report) {
 
 }  // namespace
 
-ReportPacer::ReportPacer(bool replica) : every_(replica ? kReportEvery : kFollowerReportEvery) {}
-
-bool ReportPacer::Admit(proto::Report& report, Instant now) {
+bool ReportPacer::Admit(proto::Report& report, bool votes, Instant now) {
   std::string news = NewsIn(report);
   if (news == reported_news_ && now < report_at_) return false;
   reported_news_ = std::move(news);
-  report_at_ = now + every_;
+  report_at_ = now + (votes ? kReportEvery : kFollowerReportEvery);
   report.set_serial(++reports_sent_);
   return true;
 }

@@ -10,15 +10,12 @@ namespace headwater {
 
 class ReportPacer {
  public:
-  explicit ReportPacer(bool replica);
-
   // The next report is due whatever it says, as there is a new leader.
   void Hurry() { report_at_ = {}; }
   // Returns whether to send `report`, and if so gives it its serial.
-  bool Admit(proto::Report& report, Instant now);
+  bool Admit(proto::Report& report, bool votes, Instant now);
 
  private:
-  Duration every_;
   std::string reported_news_;
   std::uint64_t reports_sent_ = 0;
   Instant report_at_;

@@ -73,10 +73,16 @@ Coordinator::Effects Coordinator::Advance(bool can_propose, Instant now) {
     WatchCuts(now);
     MindClosing(now);
     policy_.Review(Facts(), now);
-    if (!leavers_.handing_over() && restore_ == RestoreStage::kNone) CutIfDue(now);
+    if (changer_.Review(!cuts_.empty(), policy_.version_s(), now)) ++revision_;
+    if (!leavers_.handing_over() && restore_ == RestoreStage::kNone && !changer_.holds_cuts())
+      CutIfDue(now);
     ListLateDeltas();
   }
   MindLeavers(now);
+  if (can_propose && changer_.due() && roster_.settled()) {
+    effects_.voters = changer_.due();
+    can_propose = false;
+  }
   if (can_propose) effects_.proposal = NextManifest(now);
   if (can_propose && !effects_.proposal && cuts_.empty() && leavers_.handing_over()) {
     effects_.successor = leavers_.NextSuccessor(now);
@@ -455,6 +461,7 @@ proto::Agenda Coordinator::MakeAgenda(RegionId to, Instant now) const {
   agenda.set_chosen_version(*ledger_.version());
   agenda.set_restored_at(ledger_.tip().restored_at);
   lessor_.AddRecalls(to, agenda);
+  agenda.set_voters_wait_for(changer_.waits_for(to));
   for (const OpenCut& cut : cuts_) *agenda.add_cuts() = cut.cut();
   if (roster_.agreed()) *agenda.mutable_agreed() = ToProto(*roster_.agreed());
   if (terms_.owners.empty() || to >= terms_.hubs.size()) return agenda;

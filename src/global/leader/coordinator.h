@@ -24,6 +24,7 @@
 #include "global/leader/open_cut.h"
 #include "global/leader/reunion.h"
 #include "global/leader/shares.h"
+#include "global/leader/voter_changer.h"
 #include "ledger/ledger.h"
 
 namespace headwater {
@@ -34,6 +35,7 @@ class Coordinator {
   struct Effects {
     std::vector<std::pair<RegionId, proto::Agenda>> agendas;
     std::optional<proto::Manifest> proposal;
+    std::optional<VoterChange> voters;  // Propose it. Never comes with a proposal.
     std::optional<RegionId> successor;  // Hand over to it. Never comes with a proposal.
     std::vector<std::string> events;    // For the log.
   };
@@ -110,6 +112,7 @@ class Coordinator {
   Leavers leavers_;
   Closer closer_{ledger_, roster_};
   FirstVersion first_;
+  VoterChanger changer_{config_, ledger_, roster_};
   Historian historian_{config_, ledger_, roster_};
   RestoreStage restore_ = RestoreStage::kNone;  // Meanwhile no cut can know its version.
   Instant restore_began_;

@@ -179,7 +179,7 @@ void CutPolicy::AssignRoles(const RunFacts& run, Instant now) {
   const std::vector<bool> reliable = Reliable(run, now);
   const auto current_voters = std::ranges::count_if(
       run.hubs, [](const HubFacts& hub) { return hub.live && hub.votes && hub.current; });
-  const bool can_spare = static_cast<std::size_t>(current_voters) > config_.replicas().size() / 2;
+  const bool can_spare = current_voters >= config_.voters().majority();
   for (RegionId region = 0; region < run.hubs.size(); ++region) {
     const HubFacts& hub = run.hubs[region];
     const bool far = !(hub.live && hub.current) && can_spare &&
@@ -202,7 +202,7 @@ void CutPolicy::ChooseFetchers(const RunFacts& run) {
       stops && seconds_per_byte_ * Typical(run, &HubFacts::bytes_per_s) >= kFetchesInSlowVersion;
   for (RegionId region = 0; region < run.hubs.size(); ++region) {
     terms_.hubs[region].fetches =
-        pays && !config_.regions[region].replica && std::ranges::count(terms_.owners, region) == 0;
+        pays && !config_.voters().has(region) && std::ranges::count(terms_.owners, region) == 0;
   }
 }
 
@@ -319,10 +319,10 @@ void CutPolicy::SetPace(const RunFacts& run, Instant now) {
     const double catch_up_s = std::max(links_s + pace * sources_s, pace * link_s[region]);
     followers.push_back({.step_s = link_s[region],
                          .tokens = tokens_[region],
-                         .votes = config_.regions[region].replica,
+                         .votes = config_.voters().has(region),
                          .catch_up_s = gets_room ? catch_up_s : 0});
   }
-  const Concession concession = Concede(usual_, followers, config_.replicas().size() / 2 + 1);
+  const Concession concession = Concede(usual_, followers, config_.voters().majority());
   // Versions don't follow quick rounds, or work would grow stale twice as fast.
   const double least_s = config_.quick_rounds ? round_s - step_s / 2 : 0;
   period_s_ = std::max({beat_s, concession.period_s, least_s, MessagesS(run, config_.stripes)});

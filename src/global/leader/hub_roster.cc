@@ -35,7 +35,7 @@ bool WellFormed(RegionId region, const proto::Report& report) {
 
 HubRoster::HubRoster(const ClusterConfig& config, Instant now, Ballot former)
     : config_(config),
-      replicas_(config.replicas()),
+      replicas_(config.voters().list()),
       members_(config.regions.size()),
       started_at_(now),
       now_(now),
@@ -72,7 +72,7 @@ void HubRoster::SetTime(Instant now) {
   members_.resize(config_.regions.size());
   // Time for which the leader didn't run, or was itself cut off, says nothing about the others.
   const auto voices = std::ranges::count_if(replicas_, [this](RegionId region) {
-    return now_ - members_[region].really_heard_at < kTimeToReport;
+    return region < size() && now_ - members_[region].really_heard_at < kTimeToReport;
   });
   if (static_cast<std::size_t>(voices) <= replicas_.size() / 2) clock_.Skip(now);
   clock_.Advance(now);
@@ -94,9 +94,10 @@ bool HubRoster::settled() const {
 }
 
 bool HubRoster::live(RegionId region) const {
+  if (region >= known_to_all_) return false;
   // A run's only replica goes on by itself when it loses the others.
   const bool cut_off = report(region).stripe_cut_off() && replicas_ != std::vector{region};
-  return region < known_to_all_ && heard(region) && !cut_off;
+  return heard(region) && !cut_off;
 }
 
 bool HubRoster::speaks(RegionId region, Instant now) const {

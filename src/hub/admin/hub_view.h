@@ -60,6 +60,9 @@ class HubView {
   virtual Result<bool> BeginRun() {
     return Error{ErrorCode::kUnavailable, "the hub waits for its machines"};
   }
+  // As VoterDesk.
+  virtual Result<proto::Answer::Electorate> Electorate(
+      const std::optional<proto::VoterWish>& wish) = 0;
 };
 
 }  // namespace headwater

@@ -124,6 +124,10 @@ class Conversation {
         return Send(Vouch());
       case proto::Question::kBegin:
         return Send(BeginRun());
+      case proto::Question::kVoters:
+        return Send(Electorate(std::nullopt));
+      case proto::Question::kVoterWish:
+        return Send(Electorate(question.voter_wish()));
       case proto::Question::kDrain:
         return Send(Drain(question.drain()));
       default:
@@ -192,6 +196,15 @@ class Conversation {
     answer.mutable_rest()->set_was_drained(rest->was_drained);
     answer.mutable_rest()->set_unclosed(rest->unclosed);
     if (rest->version) answer.mutable_rest()->set_version(*rest->version);
+    return answer;
+  }
+
+  Result<proto::Answer> Electorate(const std::optional<proto::VoterWish>& wish) {
+    if (wish && !MayOperate(channel_->peer())) return Error{ErrorCode::kRefused, kOnlyOperators};
+    const auto electorate = hub_->Electorate(wish);
+    HW_TRY(electorate);
+    proto::Answer answer;
+    *answer.mutable_electorate() = *electorate;
     return answer;
   }
 

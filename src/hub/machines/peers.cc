@@ -121,7 +121,7 @@ Stance StanceIn(const Frame::Stance& told) {
 
 }  // namespace
 
-Peers::Peers(ClusterConfig config, std::shared_ptr<const LiveConfig> live, RegionId region,
+Peers::Peers(ClusterConfig config, std::shared_ptr<LiveConfig> live, RegionId region,
              MachineId self, TlsContext tls, std::optional<Claim> claim, std::uint64_t start,
              bool stands_back)
     : config_(std::move(config)),
@@ -129,8 +129,9 @@ Peers::Peers(ClusterConfig config, std::shared_ptr<const LiveConfig> live, Regio
       self_(self),
       tls_(std::move(tls)),
       silence_(std::min(config_.takeover, kLongestSilence)),
+      live_(std::move(live)),
       scout_(
-          io_, std::move(live), region, self, tls_,
+          io_, live_, region, self, tls_,
           [this](StripeId stripe, bool reached) {
             const std::scoped_lock lock(mutex_);
             placement_.OnScouted(stripe, reached);
@@ -150,7 +151,7 @@ Peers::Peers(ClusterConfig config, std::shared_ptr<const LiveConfig> live, Regio
           claim, Clock::now()) {}
 
 Result<std::unique_ptr<Peers>> Peers::Start(const ClusterConfig& config,
-                                            const std::shared_ptr<const LiveConfig>& live,
+                                            const std::shared_ptr<LiveConfig>& live,
                                             RegionId region, MachineId self, const TlsContext& tls,
                                             std::optional<Claim> claim, std::uint64_t start,
                                             bool stands_back) {
@@ -184,6 +185,7 @@ void Peers::Tick() {
   for (MachineId machine = 0; machine < listed().size(); ++machine) {
     if (machine != self_) Follow(machine, followed_[machine]);
   }
+  if (paxos::HeadsMayMove(live_->get()->voters().size())) placement_.LetHeadMove();
   const bool was_cut_off = placement_.stance().cut_off;
   placement_.Advance(Clock::now());
   if (was_cut_off && !placement_.stance().claim) {
@@ -257,6 +259,8 @@ void Peers::Hear(MachineId machine, const Frame::Stance& stance) {
   } else if (machine >= config_.stripes && stance.start() != 0 && stance.start() < newest_start_) {
     return placement_.OnLost(machine);
   }
+  if (stance.has_claim() && stance.claim().stripe() == 0)
+    live_->Hear({stance.files().voters().changes(), stance.files().voters().regions()});
   placement_.OnHeard(machine, StanceIn(stance));
 }
 

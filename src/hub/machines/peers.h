@@ -22,7 +22,7 @@ class Peers {
  public:
   // Listens on the machine's peer_address, if its region has other machines.
   static Result<std::unique_ptr<Peers>> Start(const ClusterConfig& config,
-                                              const std::shared_ptr<const LiveConfig>& live,
+                                              const std::shared_ptr<LiveConfig>& live,
                                               RegionId region, MachineId self,
                                               const TlsContext& tls, std::optional<Claim> claim,
                                               std::uint64_t start, bool stands_back);
@@ -104,9 +104,8 @@ class Peers {
     Instant until;
   };
 
-  Peers(ClusterConfig config, std::shared_ptr<const LiveConfig> live, RegionId region,
-        MachineId self, TlsContext tls, std::optional<Claim> claim, std::uint64_t start,
-        bool stands_back);
+  Peers(ClusterConfig config, std::shared_ptr<LiveConfig> live, RegionId region, MachineId self,
+        TlsContext tls, std::optional<Claim> claim, std::uint64_t start, bool stands_back);
 
   // Reads without `mutex_`. A stranger may become a worker's link, whose receiver calls this class
   // under the link's own lock.
@@ -136,6 +135,7 @@ class Peers {
 
   asio::io_context io_{1};
   asio::steady_timer ticker_{io_};
+  const std::shared_ptr<LiveConfig> live_;
   Scout scout_;
   std::unique_ptr<Listener> listener_;
   std::list<std::shared_ptr<PeerLink>> strangers_;  // Their hello has not come. Only for `thread_`.

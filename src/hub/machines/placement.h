@@ -79,6 +79,8 @@ class Placement {
   // Whether its stripe is at work, and has no link to any other region.
   void OnWan(bool isolated);
   void OnOtherReplicas(const OtherReplicas& replicas) { replicas_ = replicas; }
+  // A run of two voters has gained a third.
+  void LetHeadMove() { rules_.head_may_move = true; }
   void OnCopies(const CopyReport& report);
   // Whether its stripe runs, as part of a hub.
   void OnWork(bool at_work) { at_work_ = at_work; }

@@ -18,8 +18,8 @@ class Scout {
   // themselves, or that all did.
   using OnOutcome = std::function<void(StripeId stripe, bool reached)>;
 
-  Scout(asio::io_context& io, std::shared_ptr<const LiveConfig> live, RegionId region,
-        MachineId self, TlsContext tls, OnOutcome on_outcome, std::function<void()> on_head_works);
+  Scout(asio::io_context& io, std::shared_ptr<LiveConfig> live, RegionId region, MachineId self,
+        TlsContext tls, OnOutcome on_outcome, std::function<void()> on_head_works);
 
   // Does nothing while a search is under way, or has only just ended.
   void Search(StripeId stripe);
@@ -29,14 +29,14 @@ class Scout {
                                      StripeId stripe);
 
   asio::io_context& io_;
-  std::shared_ptr<const LiveConfig> live_;
+  std::shared_ptr<LiveConfig> live_;
   std::shared_ptr<const ClusterConfig> config_;  // Of the last search.
   RegionId region_;
   MachineId self_;
   TlsContext tls_;
   OnOutcome on_outcome_;
   std::function<void()> on_head_works_;
-  std::vector<RegionId> peers_;
+  bool fell_short_ = false;  // The last search did, so the voters may have changed unnoticed.
   std::size_t needed_ = 0;
   std::size_t searching_ = 0;
   std::size_t reached_ = 0;

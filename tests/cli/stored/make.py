@@ -57,6 +57,8 @@ def main(name):
         run = LocalRun(
             Path(folder) / "run",
             "wan_bits = 1.2\nbeat = 0.3\ncheckpoint_every = 100\nkeep_every_tokens = 30000",
+            regions=(*REGIONS, "east"),
+            non_voters=["east"],
         )
         with run:
             train(run, 4)
@@ -65,6 +67,7 @@ def main(name):
             for command in ("quarantine", "release"):
                 headwater_command(command, run.folder, "--region=north", "--site=site-0")
             call("pin", run.folder, "3")  # It fails if `keep_every_tokens` has pinned that one.
+            headwater_command("promote", run.folder, "--region=east")
             headwater_command("restore", run.folder, "3", "--rewind")
             train(run, 4)
         kept, other = (run.folder / "data" / region for region in REGIONS)

@@ -1,0 +1,90 @@
+"""`headwater promote` and `demote`, with real processes on loopback."""
+
+import shutil
+
+from command import BIN, REGIONS, eventually, objects, output, refusal
+from hubs import Hubs, SharingHubs
+
+
+def digests(hubs, region):
+    return {e["index"]: e["digest"] for e in objects("ledger", hubs.folder, "--region", region)}
+
+
+def test_a_dead_voter_is_replaced_by_a_new_region_and_bad_wishes_change_nothing(tmp_path):
+    with Hubs(tmp_path, "beat = 0.3") as hubs:
+        hubs.begin("north")
+        folder = hubs.folder
+        output("pin", folder, hubs.status("north")["version"])
+        hubs.kill("west")
+        output("add-region", folder, "--region=south", "--budget-mbit-s=500")
+        assert "copy the newest file" in refusal("promote", folder, "--region=south")
+        hubs.give("south", *REGIONS)
+        for region in ("north", "east"):
+            hubs.logs(region, "'south' is added")
+            hubs.advance(region)
+
+        as_site = ("--credentials", hubs.root / "oslo.pem")
+        for words, cause in [
+            (("promote", "--region=nowhere"), 'has no region "nowhere"'),
+            (("promote", "--region=east"), "votes already"),
+            (("demote", "--region=south"), "doesn't vote"),
+            (("demote", "--region=west"), "at least 3 must remain"),
+            (("remove-region", "--region=west"), "run `headwater demote`"),
+            (("promote", "--region=south", *as_site), "operator"),
+        ]:
+            assert cause in refusal(words[0], folder, *words[1:])
+
+        promotion = hubs.start("promote", BIN / "headwater", "promote", folder, "--region=south")
+        hubs.logs("promote", "Waiting: the hub of south must run")
+        hubs.advance("north")
+        assert "Voters: north, east, west." in output("status", folder)
+        hubs.serve("south")
+        assert promotion.wait(120) == 0, hubs.log("promote")
+        assert "The voters are north, east, south," in output("demote", folder, "--region=west")
+        for region in ("north", "east", "south"):
+            hubs.advance(region)
+        output("remove-region", folder, "--region=west")
+        hubs.give("south", *REGIONS)
+        hubs.logs("north", "'west' is removed")
+
+        before = digests(hubs, "north")
+        hubs.kill("east", "south")
+        hubs.serve("south")
+        hubs.advance("south")
+        assert before and before.items() <= digests(hubs, "south").items()
+        assert "Voters: north, east, south." in output("status", folder)
+        assert "stored on a majority" in output("pin", folder, hubs.status("north")["version"])
+
+
+def test_all_voters_are_replaced_and_a_spare_and_an_old_disk_find_the_new_ones(tmp_path):
+    """Neither the spare, nor the old copy of a disk, nor the cluster file knows of any change."""
+    new = ["lima", "cairo", "perth"]
+    settings = "beat = 0.3\ntakeover_s = 2"
+    with SharingHubs(tmp_path, settings, spares=1, regions=REGIONS + new, non_voters=new) as hubs:
+        disk, copy = tmp_path / "data" / "cairo", tmp_path / "copy"
+        hubs.begin("lima", "cairo")
+        hubs.kill("cairo")
+        shutil.copytree(disk, copy)
+        hubs.serve("cairo")
+        for comes, goes in zip(new, REGIONS, strict=True):
+            output("promote", hubs.folder, "--region", comes, "--timeout-s=60")
+            output("demote", hubs.folder, "--region", goes, "--timeout-s=60")
+            hubs.kill(goes)
+        for region in new:
+            hubs.advance(region)
+        before = digests(hubs, "perth")
+
+        hubs.kill("lima")
+        hubs.serve("lima", 1)
+        eventually(lambda: hubs.status("lima").get("voting"))
+
+        hubs.kill("cairo")
+        for folder in (disk, tmp_path / "cairo.run"):
+            shutil.rmtree(folder)
+        copy.rename(disk)
+        hubs.serve("cairo")
+        eventually(lambda: hubs.status("cairo").get("voting"))
+
+        hubs.kill("perth")
+        hubs.advance("cairo")
+        assert before and before.items() <= digests(hubs, "cairo").items()

@@ -1,0 +1,154 @@
+#include <gmock/gmock.h>
+
+#include "base/convert.h"
+#include "config/voter_change.h"
+#include "global/leader/voter_changer.h"
+
+namespace headwater {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+proto::Manifest Next(const Ledger& ledger, const std::vector<std::uint32_t>& voters = {}) {
+  proto::Manifest manifest;
+  manifest.set_index(ledger.size() + 1);
+  *manifest.mutable_parent() = ToProto(ledger.head());
+  for (const std::uint32_t region : voters) manifest.add_voters()->set_region(region);
+  return manifest;
+}
+
+void AppendVersion(Ledger& ledger) {
+  proto::Manifest manifest = Next(ledger);
+  manifest.mutable_payload();
+  manifest.set_version(ledger.tip().versions);
+  if (!ledger.version()) *manifest.mutable_model() = ToProto(std::vector<TensorSpec>{{"w", {128}}});
+  ledger.Append(manifest);
+}
+
+TEST(Voters, TheLedgerTakesOnlyAPossibleSet) {
+  Ledger ledger;
+  AppendVersion(ledger);
+  const std::vector<std::vector<std::uint32_t>> impossible{
+      {0, 1}, {0, 1, 1}, {2, 1, 0}, {0, 1, kMaxRegions}, {0, 1, 2, 3, 4, 5, 6, 7, 8}};
+  for (const auto& voters : impossible) EXPECT_FALSE(ledger.Admits(Next(ledger, voters)).ok());
+  const proto::Manifest change = Next(ledger, {0, 2, 63});
+  proto::Manifest with_version = change;
+  with_version.mutable_payload();
+  with_version.set_version(1);
+  EXPECT_FALSE(ledger.Admits(with_version).ok());
+  ledger.Append(change);
+  EXPECT_EQ(ledger.seating().voters(), Voters::Of({0, 2, 63}, 1));
+}
+
+TEST(Voters, APromotionHasLimits) {
+  ClusterConfig config;
+  config.regions.resize(kMaxVoters + 1, {.replica = false});
+  const auto refusal = [&] { return CheckVoterChange(config, kMaxVoters, true).error().message; };
+  config.regions[0].replica = true;
+  EXPECT_THAT(refusal(), HasSubstr("began with one voter"));
+  config.regions[1].replica = true;
+  EXPECT_TRUE(CheckVoterChange(config, kMaxVoters, true).ok());
+  config.later_voters = {6, 0xFF};
+  EXPECT_THAT(refusal(), HasSubstr("which is the limit"));
+  config.regions.back().removed = true;
+  EXPECT_THAT(refusal(), HasSubstr("was removed"));
+}
+
+// Hub a passes on the wish that d vote.
+class VoterChangerTest : public testing::Test {
+ protected:
+  VoterChangerTest() {
+    GrantToNewcomer(1);
+    AppendVersion(ledger_);
+    AppendVersion(ledger_);
+    for (proto::Report& report : reports_) {
+      report.set_nonce(1);
+      report.set_current(true);
+      report.set_whole_at(ledger_.size());
+    }
+    reports_[0].mutable_voter_wish()->set_region(3);
+    reports_[0].mutable_voter_wish()->set_votes(true);
+  }
+
+  void GrantToNewcomer(std::uint64_t nonce) {
+    proto::Manifest manifest = Next(ledger_);
+    proto::Grant& grant = *manifest.add_grants();
+    grant.set_region(3);
+    grant.set_incarnation(ledger_.standing(3).incarnation + 1);
+    grant.set_nonce(nonce);
+    ledger_.Append(manifest);
+  }
+
+  // Returns the share of that time for which cuts were held.
+  double Run(Duration duration = 1s, bool cut_is_open = false) {
+    Duration held{};
+    for (const Instant end = now_ + duration; now_ < end; now_ += 100ms) {
+      for (RegionId region = 0; region < reports_.size(); ++region) {
+        reports_[region].set_serial(reports_[region].serial() + 1);
+        roster_.Take(region, reports_[region], now_);
+      }
+      changer_.Review(cut_is_open, /*version_s=*/1, now_);
+      if (changer_.holds_cuts()) held += 100ms;
+    }
+    return ToSeconds(held) / ToSeconds(duration);
+  }
+
+  ClusterConfig config_{.regions = {{"a"}, {"b"}, {"c"}, {.name = "d", .replica = false}}};
+  std::vector<proto::Report> reports_{4};
+  Ledger ledger_;
+  Instant now_{1h};
+  HubRoster roster_{config_, now_};
+  VoterChanger changer_{config_, ledger_, roster_};
+};
+
+TEST_F(VoterChangerTest, AChangeFollowsTheOpenCutsAndNamesTheNewcomersMachine) {
+  reports_[3].set_nonce(3);
+  EXPECT_EQ(Run(), 0);
+  GrantToNewcomer(3);
+  EXPECT_EQ(Run(60s, /*cut_is_open=*/true), 1);
+  EXPECT_FALSE(changer_.due());
+  Run();
+  EXPECT_EQ(changer_.due().value().voters, Voters::Of({0, 1, 2, 3}, 1));
+  EXPECT_EQ(changer_.due().value().heads.at(3), 2);
+}
+
+TEST_F(VoterChangerTest, ANewcomerThatLacksSomethingHoldsUpNoVersion) {
+  reports_[3].clear_whole_at();
+  EXPECT_EQ(Run(), 0);
+  EXPECT_FALSE(changer_.due());
+  EXPECT_THAT(changer_.waits_for(0), HasSubstr("the hub of d must"));
+}
+
+TEST_F(VoterChangerTest, VersionsWaitOnlyBrieflyForAMajorityToHoldTheNewest) {
+  reports_[1].set_whole_at(1);
+  reports_[2].set_whole_at(1);
+  EXPECT_EQ(Run(), 1);
+  EXPECT_FALSE(changer_.due());
+  Run(9s);
+  EXPECT_THAT(changer_.waits_for(0), HasSubstr("these don't: b, c"));
+  EXPECT_LT(Run(100s), 0.25);
+  reports_[1].set_whole_at(ledger_.size());
+  Run();
+  EXPECT_TRUE(changer_.due());
+}
+
+TEST_F(VoterChangerTest, AWishFromBeforeAnotherChangeIsIgnored) {
+  config_.later_voters = Voters::Of({0, 1, 2}, 2);
+  EXPECT_EQ(Run(), 0);
+  EXPECT_FALSE(changer_.due());
+}
+
+TEST_F(VoterChangerTest, AVoterThatTheFileLacksCountsAsDead) {
+  config_.later_voters = Voters::Of({0, 1, 9}, 2);
+  HubRoster roster(config_, now_);
+  for (const RegionId region : {0U, 1U}) {
+    EXPECT_FALSE(roster.MajorityHas(std::mem_fn(&proto::Report::current)));
+    reports_[region].set_voting(true);
+    roster.Take(region, reports_[region], now_);
+  }
+  EXPECT_TRUE(roster.MajorityHas(std::mem_fn(&proto::Report::current)));
+}
+
+}  // namespace
+}  // namespace headwater
