@@ -93,6 +93,7 @@ and twice a region that was flipped from its first step. Such a region runs off 
 
 **The stand-in is mostly out of reach.** With 32 tokens a step, its sound sites agree by 0.4 at first, and by 0.02 after 100 steps. A flipped or random site is found if it is so from the start.
 One that breaks later is not, and the lab's corrupt site keeps most of its agreement. With 36 sites and 3M values, three flipped sites that were never found cost about 3% of the time (one run, on a busy machine).
+With 36 sites and 1M values, the main job's `broken` form reached a loss of 2.0 after 49.1 s, and `absent` after 49.0 s (one seed, on a busy machine).
 
 **Cost.** The new functions took 0.7% of a hub's profile, with 12 sites of 10M values. That leaves out decoding 64 tiles of each delta. Patches travel as bytes, since floats would add
 4% to the link of a head with 12 stripes (calculated).
