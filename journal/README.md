@@ -85,6 +85,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [restriping](restriping.md) | Changing the number of stripes |
 | [spares](spares.md) | Who holds a stripe |
 | [warm-spares](warm-spares.md) | Copies of stripes inside a region, planned handovers, and slow disks |
+| [churn](churn.md) | Versions while machines fail every few seconds |
 | [life-cycle](life-cycle.md) | Starting, stopping and replacing a stripe, as state machines under the simulator |
 | [shifts](shifts.md) | What a hub's other machines keep when one is lost, and a slow worker |
 | [structure-of-a-head](structure-of-a-head.md) | The parts of a hub's head, and one home for age and outages |

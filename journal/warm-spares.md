@@ -81,6 +81,8 @@ With fsyncs of 1 s, a head now gives way after 42 s. With a period of 1 s, all o
 
 ## Churn: a missed goal
 
+[A later study](churn.md) found other causes, and corrects this section's guesses.
+
 `bench/run recovery churn` strikes one of 42 machines every 7.1 s. The goal is that 0.90 of each region's work counts.
 
 Its one run with these changes gave 0.41, and 0.34 in the worst region, with no broken promise. That run was starved: on four cores, the sites were busy for only 0.69 of the time.

@@ -15,6 +15,8 @@
 We had thought that this needs the drain in the ledger. But upgrades and `restripe` rely on hubs that start undrained, and only a machine that runs can take over.
 
 **Why the second is open.** Leaving the handover out would change little, since a spare takes any stripe that has been silent for `takeover_s`.
-The run needs the old heads' disks in any case, because a majority of the votes is on them. The manual gives a safe order.
+The run needs the old heads' disks in any case, because a majority of the votes is on them. The manual gives a safe order. On loopback, versions went on 2 s after the heads were started again.
 
-**Test.** `test_spares_carry_a_drain_on_through_a_stop_and_a_crash_until_it_is_resumed`.
+**Not tried.** A stopping head could tell the leader that it has a spare, and the leader could let such heads go one at a time.
+
+**Test.** `test_spares_carry_a_drain_on_through_a_stop_and_a_crash_until_it_is_resumed` and `test_versions_go_on_when_heads_return_that_were_all_stopped_at_once`.

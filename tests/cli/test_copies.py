@@ -118,3 +118,18 @@ def test_a_spare_replaces_a_head_whose_fsync_takes_longer_than_a_period(make, tm
     (tmp_path / "slow").touch()
     cluster.logs(1, "holding stripe 0")
     cluster.advances()
+
+
+def test_versions_go_on_when_heads_return_that_were_all_stopped_at_once(make):
+    cluster = make(1, 1)
+    cluster.train()
+    for region in "east", "west":
+        cluster.serve(region, 1)
+        eventually(lambda own=region: cluster.status(own).get("spares_up"))
+    for region in cluster.regions:
+        cluster.processes[region].terminate()
+    for region in cluster.regions:
+        assert cluster.processes[region].wait(120) == 0
+        eventually(lambda own=region: cluster.status(own).get("machine") == 1)
+    cluster.serve_all()
+    cluster.advances()

@@ -21,5 +21,16 @@ TEST(Probation, ARelapseEndsLongBeforeALongProbationDoes) {
   EXPECT_FALSE(probation.relapsed(now + 20s));
 }
 
+TEST(Probation, OnlyAFailureSoonAfterTheLastProbationDoublesIt) {
+  Probation probation;
+  const Instant now{1h};
+  for (const Duration after : {0s, 43s, 86s}) {
+    probation.Extend(now + after);
+    EXPECT_EQ(probation.ends_at(), now + after + 5s);
+  }
+  probation.Extend(now + 100s);
+  EXPECT_EQ(probation.ends_at(), now + 110s);
+}
+
 }  // namespace
 }  // namespace headwater

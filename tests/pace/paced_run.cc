@@ -23,6 +23,8 @@ ClusterConfig ConfigOf(std::size_t regions, std::uint32_t stripes) {
   for (RegionId region = 0; region < regions; ++region) {
     config.regions.push_back(
         {.name = "hub " + std::to_string(region), .replica = region < kReplicas});
+    // Messages take none of a simulated link, so stripes should get equal shares.
+    if (stripes > 1) config.regions.back().budget_mbit_s = 1000;
   }
   return config;
 }
@@ -55,6 +57,7 @@ void PacedRun::Start(RegionId region) {
   const auto make_region = [sites](SimRegion::Context context) {
     return std::make_unique<MarkingRegion>(std::move(context), sites);
   };
+  world_.region(region).shares.assign(config_.stripes, 1.0 / config_.stripes);
   world_.Start(region, std::make_unique<WholeHub>(world_, checker_, config_, region, make_region));
 }
 

@@ -195,7 +195,14 @@ void SimWan::SendNext() {
 }
 
 double SimWan::RateOf(RegionId region) const {
-  return place_.world.region(region).bytes_per_s / place_.world.stripes();
+  const Region& hub = place_.world.region(region);
+  return hub.shares.empty() ? hub.bytes_per_s / place_.world.stripes()
+                            : hub.bytes_per_s * hub.shares.at(place_.stripe);
+}
+
+void SimWan::SetShare(double share) {
+  std::vector<double>& shares = place_.world.region(place_.region()).shares;
+  if (!shares.empty()) shares.at(place_.stripe) = share;
 }
 
 void SimWan::Cancel(std::uint64_t group) {

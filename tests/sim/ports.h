@@ -77,6 +77,7 @@ class SimWan : public Wan {
   void Send(RegionId to, std::string message) override;
   void Send(RegionId to, Parcel parcel) override;
   void Cancel(std::uint64_t group) override;
+  void SetShare(double share) override;
   [[nodiscard]] LinkState link() const override;
 
  private:

@@ -86,6 +86,7 @@ struct Region {
   double bytes_per_s = 0;  // Its link's, each way.
   // When each stripe's share of the link has taken in all that is on its way.
   std::array<Instant, kMostStripes> received_at;
+  std::vector<double> shares;  // Of the link, as the head deals them. If empty, they stay equal.
 };
 
 struct Shape {

@@ -5,6 +5,7 @@
 
 #include "base/convert.h"
 #include "base/digest.h"
+#include "global/stripe/backlog.h"
 #include "global/stripe/fetcher.h"
 
 namespace headwater {
@@ -36,6 +37,7 @@ class Hub : PayloadStore, Wan, Jobs {
     parcels_.pop_front();
   }
   [[nodiscard]] std::size_t queued() const { return parcels_.size(); }
+  void AddSpare() { config_.regions[context_.self].machines.resize(2); }
 
  private:
   void Send(RegionId to, std::string bytes) override {
@@ -80,7 +82,7 @@ class Hub : PayloadStore, Wan, Jobs {
   void ClearAside() override {}
 
   std::deque<Hub>& hubs_;
-  const ClusterConfig config_{.regions = std::vector<RegionConfig>(kHubs)};
+  ClusterConfig config_{.regions = std::vector<RegionConfig>(kHubs)};
   StepBook book_{0, 1};
   spdlog::logger log_{"silent"};
   StripeContext context_;
@@ -90,6 +92,7 @@ class Hub : PayloadStore, Wan, Jobs {
 
  public:
   Archive archive{context_, *this, [](auto&&...) {}};
+  Backlog backlog{context_, archive};
 
  private:
   Fetcher fetcher_{context_, archive};
@@ -112,6 +115,27 @@ TEST(FetchingTest, AHubThatGetsAPayloadElsewhereWithdrawsItsRequests) {
   hubs[1].archive.AddAll(wanted.id, payload);
   talk();
   EXPECT_EQ(hubs[0].queued(), 0);
+}
+
+TEST(FetchingTest, WithSparesACheckpointWaitsASecondForALoanAndBorrowsNoBudgetMeanwhile) {
+  Instant now = Instant() + std::chrono::hours(1);
+  std::deque<Hub> hubs;
+  for (RegionId region = 0; region < 2; ++region) hubs.emplace_back(region, hubs, now);
+  hubs[1].AddSpare();
+  const auto fetches = [](Hub& hub) {
+    std::vector<WantedPayload> wanted{{{{1, 1}, PayloadKind::kCheckpoint, 1, kShards}},
+                                      {{{1, 2}, PayloadKind::kStep, 2, kShards}}};
+    hub.backlog.Admit(wanted);
+    proto::StripeReport report;
+    hub.backlog.Describe(report);
+    EXPECT_NE(report.backlog() == proto::StripeReport::FETCHING, wanted[0].later);
+    EXPECT_FALSE(wanted[1].later);
+    return !wanted[0].later;
+  };
+  EXPECT_TRUE(fetches(hubs[0]));
+  EXPECT_FALSE(fetches(hubs[1]));
+  now += std::chrono::seconds(1);
+  EXPECT_TRUE(fetches(hubs[1]));
 }
 
 TEST(FetchingTest, LaggardsShareWhatTheyGetFromALoneHolder) {

@@ -355,17 +355,18 @@ proto::Report Head::MakeReport() {
   report.set_nonce(nonce_);
   report.set_ballot(agenda_.ballot());
   report.set_revision(agenda_.revision());
+  // A hub that lacks a stripe or loads its model would otherwise seem far behind, and get no
+  // slices.
+  if (const std::optional<Version>& held = applied() ? applied() : serving_.shown())
+    *report.mutable_applied() = ToProto(*held);
   if (!reports_.complete()) {
     report.set_stripe_cut_off(true);
-    // With this, its other stripes get slices for a few more versions.
-    if (serving_.shown()) *report.mutable_applied() = ToProto(*serving_.shown());
     return report;
   }
   report.set_voting(agreement_.voting());
   report.set_bytes_per_s(static_cast<float>(link_bytes_per_s()));
   report.set_current(current_);
   report.set_leaving(departure_.begun());
-  if (applied()) *report.mutable_applied() = ToProto(*applied());
   if (!context_.ledger.version()) {
     if (const auto offer = reports_.offer()) *report.mutable_offer() = *offer;
     if (agenda_.has_first() && report.has_offer()) {

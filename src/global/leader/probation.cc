@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kShortest = std::chrono::seconds(5);
 // A failure costs the others about two periods, which is little once in this time.
 constexpr Duration kLongest = std::chrono::seconds(80);
+// A hub that was relied on for this long has saved the others more than its failure costs them. And
+// when failures strike all regions, long probations leave too few owners to make a version in time.
+constexpr Duration kForgottenAfter = std::chrono::seconds(15);
 // A hub that stays up this long is in no quick crash loop. Without room to catch up it may fall
 // further behind with every version, so it doesn't wait out a long probation for that.
 constexpr Duration kLongestRelapse = std::chrono::seconds(20);
@@ -18,16 +21,17 @@ constexpr Duration kLongestRelapse = std::chrono::seconds(20);
 void Probation::OnHeard(std::uint64_t process, Duration uptime, Instant now) {
   const std::uint64_t before = std::exchange(process_, process);
   const bool was_heard = std::exchange(heard_, true);
+  const Instant last_heard_at = std::exchange(heard_at_, now);
   if (before == 0) {
     // A new leader has seen no failures, but a young process may be one of a crash loop.
     ends_at_ = now + kShortest - std::min(uptime, kShortest);
   } else if (before != process || !was_heard) {
-    Extend(now);
+    Begin(last_heard_at, now);
   }
 }
 
-void Probation::Extend(Instant now) {
-  const bool again = length_ > Duration{} && now < ends_at_ + kLongest;
+void Probation::Begin(Instant failed_at, Instant now) {
+  const bool again = length_ > Duration{} && failed_at < ends_at_ + kForgottenAfter;
   length_ = again ? std::min(2 * length_, kLongest) : kShortest;
   ends_at_ = now + length_;
 }

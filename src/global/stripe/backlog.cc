@@ -11,11 +11,20 @@ namespace {
 constexpr std::uint64_t kRecentVersions = 3;
 // Shares take a second to change, so they don't follow each short pause.
 constexpr Duration kLinger = std::chrono::seconds(2);
+// A loan from a machine of the region begins within this time.
+constexpr Duration kTimeToBorrow = std::chrono::seconds(1);
 
 }  // namespace
 
-void Backlog::OnWanted(const std::vector<WantedPayload>& wanted) {
-  if (std::ranges::any_of(wanted, [this](const WantedPayload& each) { return IsDeep(each.id); })) {
+void Backlog::Admit(std::vector<WantedPayload>& wanted) {
+  const auto is_deep = [this](const WantedPayload& each) { return IsDeep(each.id); };
+  if (std::ranges::none_of(wanted, is_deep)) return deep_since_.reset();
+  if (!deep_since_) deep_since_ = context_.now();
+  const ClusterConfig& config = context_.config;
+  const bool has_copies = config.regions[context_.self].machines.size() > config.stripes;
+  if (has_copies && context_.now() < *deep_since_ + kTimeToBorrow) {
+    for (WantedPayload& each : wanted) each.later = is_deep(each);
+  } else {
     fetching_until_ = context_.now() + kLinger / 4;
   }
 }

@@ -12,7 +12,9 @@ class Backlog {
   Backlog(const StripeContext& context, const Archive& archive)
       : context_(context), archive_(archive) {}
 
-  void OnWanted(const std::vector<WantedPayload>& wanted);
+  // A deep fetch takes budget from every hub's other stripes for seconds. So this first puts such
+  // payloads off, for as long as another machine of the region needs to offer them.
+  void Admit(std::vector<WantedPayload>& wanted);
   void OnAsked(const proto::WantShards& want);
   // The head fetches and serves the ledger's chapters on this stripe's share of the link.
   void OnAgreement(const proto::AgreementMessage& message);
@@ -23,6 +25,7 @@ class Backlog {
 
   const StripeContext& context_;
   const Archive& archive_;
+  std::optional<Instant> deep_since_;
   Instant fetching_until_;
   Instant serving_until_;
 };

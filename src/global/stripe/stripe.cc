@@ -187,7 +187,7 @@ void Stripe::Fetch() {
     // Version 0 has no checkpoint to make up for its loss.
     wanted =
         catch_up_.Wanted(std::max(*newest == 0 ? 0 : applier_.next_step(), borrowing_.next_step()));
-    backlog_.OnWanted(wanted);
+    backlog_.Admit(wanted);
   }
   for (const proto::NeededPart& each : course_.needed()) {
     if (archive_.Holds(each.part()) || catch_up_.StillArriving(each.version())) continue;

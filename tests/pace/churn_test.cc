@@ -1,0 +1,31 @@
+// What a run keeps while machines fail all over it, in virtual time.
+#include <gtest/gtest.h>
+
+#include "pace/paced_run.h"
+
+namespace headwater::sim {
+namespace {
+
+constexpr std::uint32_t kRegions = 6;
+constexpr double kSettledS = 30;
+constexpr double kTokensS = 1500 / 1.6;  // A marking region's mean, with no fault.
+
+// As in `bench/run recovery churn`.
+TEST(Churn, VersionsGoOnAndMostWorkCountsWhileEachRegionKeepsLosingWorkers) {
+  constexpr double kEveryS = 7.1;
+  constexpr double kEndS = 200;
+  PacedRun run(kRegions, /*spares=*/true, /*stripes=*/2);
+  run.RunUntil(kSettledS);
+  for (std::uint32_t turn = 1; kSettledS + turn * kEveryS < kEndS + kEveryS; ++turn) {
+    run.RestartWorker(turn % kRegions, 1, 3);
+    run.RunUntil(kSettledS + turn * kEveryS);
+  }
+  EXPECT_LT(run.PeriodsIn(100, kEndS).longest_s, 3 * kEveryS);
+  EXPECT_LT(run.PeriodsIn(100, kEndS).mean_s, 0.95 * kEveryS);
+  double counted = 0;
+  for (RegionId region = 0; region < kRegions; ++region) counted += run.Counted(region, 100, kEndS);
+  EXPECT_GT(counted / (kRegions * kTokensS * (kEndS - 100)), 0.55);
+}
+
+}  // namespace
+}  // namespace headwater::sim
