@@ -206,6 +206,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A read error that passed made a hub overwrite its sound files](read-error-wipes-disk.md)
 - [A `Reader` gave a buffer's infinity as a tiny number](reader-gives-stand-ins.md)
 - [A reader could be given an older version than before](reader-goes-back.md)
+- [A reader took a run from a backup for the old run](reader-mixes-two-runs.md)
 - [A slow link was taken for a silent one](reader-times-out-while-data-flows.md)
 - [`/readyz` can be 200 for a moment after a cut, while the hub is far behind](ready-just-after-a-cut.md)
 - [`/readyz` was 200 for a hub that was far behind](ready-while-behind.md)
@@ -249,6 +250,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`restripe` refused a hub that had stopped before the drain](restripe-refuses-a-hub-that-missed-the-drain.md)
 - [`serve` refused what `restripe` had made of a spare's disk](restriped-spare-looks-old.md)
 - [A resumed site followed the wrong place in its schedule](resume-forgets-lead.md)
+- [Some schedules didn't go back with the run](schedule-misses-a-rewind.md)
 - [`resume()` sent a data loader to the wrong batch](resume-gives-wrong-position.md)
 - [A resumed fast Trainer made no step](resumed-fast-trainer-quits.md)
 - [One region's return passed for an outage of the whole run](return-passes-for-outage.md)

@@ -28,6 +28,7 @@ class Lead(NamedTuple):
     run: float  # Where the run stood when this was noted.
     length: int  # Of the schedule's steps.
     start: int
+    rewinds: int = 0  # The run's, when this was noted.
 
 
 class Schedule(Protocol):
@@ -42,17 +43,19 @@ class Schedule(Protocol):
         """It is saved with the schedule."""
 
 
+def note_of(schedule: Schedule, length: int, start: int, saved: Sequence[Lead]) -> Lead | None:
+    """`saved` are in the site's state. A distributed checkpoint gives a new schedule no note."""
+    alike = [each for each in saved if (each.length, each.start) == (length, start)]
+    return schedule.noted or (alike[0] if len({each.ahead for each in alike}) == 1 else None)
+
+
 def lead_of(
     schedule: Schedule | None, now: Reading, length: int, start: int, saved: Sequence[Lead] = ()
 ) -> float:
-    """After a restart the schedule's own step says nothing, since the run has gone on meanwhile.
-
-    `saved` are in the site's state. A distributed checkpoint gives a new schedule no note.
-    """
+    """After a restart the schedule's own step says nothing, since the run has gone on meanwhile."""
     if not schedule or not schedule.step:
         return 0
-    alike = [each for each in saved if (each.length, each.start) == (length, start)]
-    noted = schedule.noted or (alike[0] if len({each.ahead for each in alike}) == 1 else None)
+    noted = note_of(schedule, length, start, saved)
     # Unless the run has gone back, a note from further on is another run's.
     if (
         noted
@@ -72,6 +75,7 @@ class Clock:
 
     def __init__(self, now: Reading, lead: float) -> None:
         self.lead = lead
+        self._undone = 0.0  # The site's work up to the last rewind. No version will add any of it.
         self._set(now)
 
     def _set(self, now: Reading) -> None:
@@ -82,7 +86,9 @@ class Clock:
     def read(self, now: Reading) -> float:
         """It goes back only if the run does."""
         if now.rewinds != self._versions[-1].rewinds:
-            self._set(now)
+            self._undone = now.own
+            self._set(now._replace(judged=now.own))
+        now = now._replace(judged=max(now.judged, self._undone))
         if now.run != self._versions[-1].run:
             self._versions.append(now)
         least, most = self._bounds(now)

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, SupportsFloat, SupportsIndex
 
 from headwater import _native
 from headwater.batches import digest_of
-from headwater.clock import Clock, Lead, Reading, Schedule, lead_of
+from headwater.clock import Clock, Lead, Reading, Schedule, lead_of, note_of
 from headwater.data import Data, check_count
 from headwater.ending import Ending, cancelled_at_exit
 from headwater.errors import HeadwaterError, UnavailableError
@@ -349,8 +349,10 @@ class Site:
         if key not in self._clocks:
             lead = lead_of(schedule, now, length, start, self._settings.leads)
             self._clocks[key] = Clock(now, lead)
+            if schedule and (saved := note_of(schedule, length, start, self._settings.leads)):
+                schedule.note(saved)  # The next note then shows whether the run has gone back.
         if schedule:
-            self._leads[key] = Lead(self._clocks[key].lead, now.run, length, start)
+            self._leads[key] = Lead(self._clocks[key].lead, now.run, length, start, now.rewinds)
             schedule.note(self._leads[key])
         return max(0, int((self._clocks[key].read(now) + 0.5) // length))
 

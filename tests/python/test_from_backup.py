@@ -5,9 +5,11 @@ from itertools import islice
 import numpy as np
 import pytest
 from backups import ShapedRun, back_up
-from command import objects
-from headwater import Data
-from local_run import LocalRun, step_until
+from command import BIN, objects, output
+from headwater import Data, Reader, RefusedError
+from hubs import SharingHubs
+from local_run import PATIENCE_S, LocalRun, step_until
+from readers import credential_of
 from tally import Tally
 
 
@@ -40,3 +42,30 @@ def test_each_sample_is_trained_once_across_a_backup_and_a_later_checkpoint_is_t
         assert (member["applied_tokens"], member["applied_steps"]) == (4000, 1000)
         [member] = objects("members", second.folder, "--since=2020-01-01")
         assert member["applied_tokens"] == 3600
+
+
+def test_readers_of_the_old_run_dont_take_the_new_one_for_it(tmp_path):
+    with SharingHubs(tmp_path / "old", "beat = 0.2", regions=["north"]) as hubs:
+        hubs.begin("north")
+        hub = hubs.site_addresses("north")[0], credential_of(hubs)
+        reader = Reader(*hub, timeout_s=PATIENCE_S)
+        following = reader.follow()
+        old = next(following)
+        hubs.start("curves", BIN / "headwater", "tensorboard", hubs.folder, tmp_path, "--follow")
+        hubs.logs("curves", "more will follow")
+        back_up(hubs.folder, tmp_path / "backups")
+        hubs.kill("oslo", "north")
+        hubs.logs("curves", "trying again")
+
+        new, region = tmp_path / "new", "--region=north"
+        kept = ("--from-backup", tmp_path / "backups", "--credentials-from", hubs.folder)
+        output("init", new, region, f"--base-port={hubs.port}", *kept)
+        output("format", new, region)
+        hubs.start("new", BIN / "headwater", "serve", new, region, "--runtime", new / "runtime")
+        with Reader(*hub, timeout_s=PATIENCE_S) as fresh:
+            assert next(fresh.follow()).number == 0
+        for call in (lambda: old.report({"loss": 9}, PATIENCE_S), reader.hold, following.__next__):
+            with pytest.raises(RefusedError, match="now has another run"):
+                call()
+        assert hubs.processes["curves"].wait(PATIENCE_S) == 1
+        assert "now has another run" in hubs.log("curves")

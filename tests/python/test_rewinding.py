@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 from command import objects, output
 from headwater import ArraySite
-from headwater.clock import Lead, Reading, lead_of
+from headwater.clock import Clock, Lead, Reading, lead_of
 from local_run import LocalRun, step_until
 
 
@@ -48,6 +48,15 @@ def test_a_sites_schedule_goes_back_with_the_run_and_forward_with_the_undo(tmp_p
         step_until(lambda: site.progress.rewinds == 2)
         assert is_at(undo)
         assert site.catch_up() > later
+
+
+def test_steps_that_a_site_made_alone_before_a_rewind_dont_put_it_ahead():
+    clock = Clock(Reading(300, 0, 0), 0)
+    assert clock.read(Reading(300, 400, 0)) == 700
+    for step in range(100):
+        known = step // 10 * 10
+        judged = 400 + known if known else 0  # Dropped steps get no fate of their own.
+        assert clock.read(Reading(200 + known, 400 + step, judged, rewinds=1)) == 200 + step
 
 
 def test_a_checkpoint_from_further_on_keeps_its_lead_if_the_run_has_gone_back():

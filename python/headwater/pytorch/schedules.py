@@ -47,8 +47,9 @@ class Schedulers:
         return next((Lead(*note) for note in notes if note), None)
 
     def note(self, lead: Lead) -> None:
-        if (earlier := self.noted) and lead.run < earlier.run and lead.ahead == earlier.ahead:
-            self._run_went_back = True
+        if (earlier := self.noted) and lead.ahead == earlier.ahead:
+            # A run from a backup may count as many rewinds as the old run came to.
+            self._run_went_back |= lead.rewinds != earlier.rewinds or lead.run < earlier.run
         for each, _ in self._each:
             vars(each)[LEAD_KEY] = tuple(lead)  # torch.load takes no class of ours.
 

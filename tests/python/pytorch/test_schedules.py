@@ -10,6 +10,7 @@ import pytest
 import torch
 import torch.distributed.checkpoint as dcp
 from accelerate import Accelerator
+from backups import ShapedRun, back_up
 from headwater.clock import Lead
 from headwater.pytorch.schedules import Schedulers
 from local_run import PATIENCE_S, LocalRun, headwater_command, step_until
@@ -336,6 +337,39 @@ def test_a_distributed_checkpoint_keeps_the_lead_too(run):
     dcp.load(second, checkpoint_id=run.folder / "checkpoint")
     step_until(lambda: second["site"].progress.steps == 50)
     assert second["site"].catch_up(second["scheduler"]) == 1050
+
+
+def test_a_scheduler_of_a_distributed_checkpoint_goes_back_with_the_run(run, tmp_path):
+    def parts(run):
+        return {"site": Climber(run).site, "scheduler": kinds.ExponentialLR(make_optimizer(), 0.9)}
+
+    def train(steps):
+        other = Climber(run)
+        other.climb(steps)
+        other.finish()
+
+    train(20)
+    back_up(run.folder, tmp_path / "backups")
+    train(30)
+    first = parts(run)
+    step_until(lambda: first["site"].catch_up(first["scheduler"]) == 50)
+    dcp.save(first, checkpoint_id=tmp_path / "checkpoint")
+    with ShapedRun(tmp_path / "next", LocalRun.QUICK, "--from-backup", tmp_path / "backups") as new:
+        second = parts(new)
+        dcp.load(second, checkpoint_id=tmp_path / "checkpoint")
+        scheduler = second["scheduler"]
+        assert second["site"].catch_up(scheduler) == scheduler.last_epoch == 20
+        assert settings_of(scheduler.optimizer)[0] == pytest.approx(0.1 * 0.9**20)
+
+
+def test_a_scheduler_goes_back_though_the_run_has_passed_the_step_that_its_site_last_saw():
+    scheduler = kinds.StepLR(make_optimizer(), 1)
+    follower = Schedulers(scheduler)
+    follower.note(Lead(0, 10, 1, 0))
+    follower.move_to(40)  # The site trains alone.
+    follower.note(Lead(0, 15, 1, 0, rewinds=1))
+    follower.move_to(15)
+    assert scheduler.last_epoch == 15
 
 
 def test_a_fast_site_gains_no_lead_by_a_restart(run):
