@@ -60,3 +60,8 @@ Two ways to a long stall remain, both seen only in virtual time:
 
 In one run with the first two changes, the region's work counted again after 15.6 s, against a goal of 15. The spare had the stripe after 2.1 s, voted within 7 s and served after 10.1 s.
 It had missed a step, and the two other hubs owned all shards, so their links had little room to send it. Its first delta then just missed a cut.
+
+## A failing seed
+
+At 5cc80ce9, `headwater-sim --kind hubs --spares --seeds 20848` fails with "no progress after the faults ended". Versions go on. But a hub that doesn't vote is still fetching steps 38 versions back,
+and lacks two of the ledger's older entries. Those may be waiting behind the steps on its full link. We did not trace it further. The seed passes at b81419cf, and we don't know which later change made it fail.
