@@ -15,7 +15,7 @@ three regions, and its busiest link carries 12% more than an even deal.
 peer in a small cluster and 1.2 to 1.6 in all in the large one, for half a core or more for each Gbit/s. The first use of
 memory takes 5 s a GB, and freed memory goes back to the host. And some lose up to a whole core to their neighbours.
 
-## The run
+## The first run
 
 `scenarios/thirteen-billion.toml` with `headwater-lab hosts`, once. The programs were `1192b02` with the resuming, joining
 and first-touch changes below. Hubs had 195 machines of 3 Zen 5 cores (one spare had 8), and three sites of 128 ranks had 48 of 6
@@ -125,3 +125,65 @@ A pilot comes first, with a sixteenth of the stripes at their full size, which s
 before their links alone break P6's limit, and whether the copies fit the disks.
 
 The pilot broke P6, on spares of 3 cores that were full. A second pilot asks whether spares of 8 cores and stripes of 4 are enough, before a thousand cores are spent on the answer.
+
+### Rehearsals
+
+Each row is one run. Stripes have 203M values, except in the first row. Times are seconds from the fault, and P6's limit comes to about 25.
+
+| Run | Fault | Rounds go on | Work counts | Broken |
+|---|---|---|---|---|
+| One machine, 3 regions, stripes of 25M | A reboot and a lost worker | | | Nothing |
+| One machine at a load of 196, 1 region | A lost worker | 16 | 39 | P6 and P7, with no version for 34 s |
+| Pilot 1: 4 stripes and a spare, of 3 cores each | A power cut of the leader's head | 61 | 76 | P6 |
+| | Two lost workers | 29, 28 | 52, 58 | P6, twice |
+| Pilot 2: stripes of 4 cores, spares of 8 | A power cut of a head | 21 | 30 | Nothing |
+| | A lost worker | 27 | 39 | P6 |
+
+- **A returning head undid its spare's work.** In pilot 1 the spare needed 25 s to load its copy. The old head waited only 12 times `takeover_s`, or 24 s, and took the stripe back.
+  The other hubs needed 4 s to find it, so it took itself for cut off, and gave the stripe up again. A spare with a warm copy now gets 144 times `takeover_s`.
+  `ReturningHeadOfAWarmSpare` tests that. Later spares loaded within 24 s, so no real run has needed the longer wait. The false cut-off is not mended.
+- **A full machine never catches up.** In pilot 1, one stripe's machine was 97% busy before its region's fault. That hub then showed 4 new versions while the run made 20. We blame its cores, but did not profile it.
+- **The only snapshot had one try, with a timeout of 4 s.** The second rehearsal and pilot 1 lost it, so P2 went unchecked in the model's bytes. It now has ten tries, and a timeout of 30 s.
+  The first rehearsal had none either, since `headwater-lab run` kills the hubs of a synthetic model before that snapshot.
+- **Our wrong guess** was that larger spares would meet P6. They cut the load from 25 s to 9, but the gift then set the time.
+
+### The result
+
+The scenario ran once, unchanged. The programs were `06fb37b0` with the two fixes above. Workers had 4 cores, heads and spares 8, and each site had 32 machines of 3 cores.
+That is 291 machines and 1,092 cores, against 246 and about 870 in the first run, so the two runs don't compare the programs alone.
+The lost machine was frozen, cut off and killed, and its disk was left out of the checks. Only the heads had the disks of 8 GB that a power cut acts on.
+
+| | Measured | First run | Goal |
+|---|---|---|---|
+| Promises | **P6 was broken twice.** The others held | P2 and P6 | All hold. **Missed** |
+| Work counts after the leader's head loses power | 92 s, or 16 periods | 89 s | 5 periods. **Missed** |
+| Work counts after a worker is lost | 66 s, or 11 periods | 196 s | 5 periods. **Missed** |
+| Versions in 640 s | 110 | 77 | |
+| Period p50 / p99 | 5.9 / 11.1 s | 7.6 / 24 s | |
+| Round p50 | 4.4 s | 8.0 s | |
+| Peak share of a budget | 97% | 94% | |
+| A stripe's cores and memory, at the median | 1.38, and 7.4 GB | 0.92, and 6.9 GB | |
+
+Sites were busy for 0.77 of the time, and 0.99 of their work counted. P2 was checked in the marks of version 110. The matrices' replay couldn't judge 3 deltas. The model was not exported.
+Two heads each had no room for one step, on their 8 GB. Machines refused a copy for lack of room 49 times.
+
+| Seconds from the fault | Power cut | Lost worker |
+|---|---|---|
+| The spare holds the stripe | 2 | 2 |
+| The head asks a site for its model | 9 | 7 |
+| The hub serves a version | 21 | 48 |
+| Another machine has been silent for 2 s, and the gift is dropped | 34 | |
+| The head asks again | 38 | |
+| Rounds go on | 70 | 35 |
+| Work counts | 92 | 66 |
+
+**What the machines set.** The two gifts that finished took 32 and 28 s, where 52 GB need 1 s at 400 Gbps. In pilot 2, a gift of 23 s had about 2 s of copying at the site,
+15 s of transfer to the slowest stripe, and 5 s for the first use of R, A and P. The machines' network and memory also set the round, and so probably the period.
+The lost stripe's copy was on another worker, and the spare borrowed its 2.7 GB in 43 s, while it also took its part of the gift.
+
+**What the design set.** A shift drops R, A and P on all 64 stripes, so the gift waits for the slowest of 64 machines, and each uses fresh memory again.
+Near the end of each gift, several machines went unheard for a second or more. One was silent for about 3 s, and the former head, now a spare, took its stripe. That cost 36 s.
+A spare keeps only four copies, so 60 of the 64 stripes need a loan.
+
+**What to try next.** Survivors should keep their regional vectors, so that the gift is of one stripe. That was turned down when it saved 1.2 s at 10M values.
+A smaller step is to keep only the vectors' memory between shifts, which should save the 5 s, and perhaps the stalls.
