@@ -9,6 +9,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [One bad handshake ended a running site](bad-handshake-ends-site.md)
 - [An Offer that the hub called a violation was made again for ever](bad-offer-is-retried-for-ever.md)
 - [The adaptive beat slowed at a constant learning rate](beat-slows-at-a-constant-rate.md)
+- [A mistaken `headwater begin` started a second history](begin-starts-a-second-history.md)
 - [With bf16 parameters, weight decay made the weights grow](bf16-decay-grows-weights.md)
 - [A stripe that caught up on borrowed budget looked like overspending](borrowed-budget-looks-overspent.md)
 - [Buffers left the values that sites gave them](buffers-add-up.md)

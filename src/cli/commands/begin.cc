@@ -12,17 +12,18 @@ namespace {
 
 constexpr Duration kAskAgain = std::chrono::milliseconds(100);
 
-// Whether any hub has a ledger. Otherwise it fails unless every replica answers from its own disk.
+// Whether any hub has a ledger. Otherwise it fails unless every region answers from its own disk.
+// The file's replicas aren't enough: their empty disks can't know who has been promoted since.
 Result<bool> HasBegun(const ClusterFolder& cluster, HubFinder& finder) {
   const auto picture = finder.Look(proto::Look::TROUBLED_SITES, /*once=*/true);
   if (!picture) return finder.Failure(cluster, "no hub answers");
   const auto has_ledger = [](const auto& region) { return region.hub().ledger_size() > 0; };
   if (std::ranges::any_of(picture->regions(), has_ledger)) return true;
   for (const proto::Picture::Region& region : picture->regions()) {
-    if (!region.replica() || (region.has_hub() && region.hub().machine() == 0)) continue;
+    if (region.removed() || (region.has_hub() && region.hub().machine() == 0)) continue;
     return Error{
         ErrorCode::kUnavailable,
-        fmt::format("every replica must be up, but for {}: {}", region.name(),
+        fmt::format("every hub must be up, but for {}: {}", region.name(),
                     region.has_hub() ? "its first machine isn't its head" : region.error())};
   }
   return false;
