@@ -57,6 +57,22 @@ they, them, their, theirs and which. The list also catches "that" as a conjuncti
 The tutorial's test took 34 to 40 s in six runs, two at once on three cores of a busy machine. The export's loss was 1.64 to 1.72, from 5.6.
 The first draft asked for more rows than the text has, and so trained on the held-out rows too. The test's count of samples showed the mistake.
 
+### A first reading
+
+A model that had read no source followed the tutorial, on a ready build of commit 6260e40c. On that idle run it then tried the commands for caps, quarantines, a rewind, `verify`,
+a backup to a folder, and a new run from the backup. The tutorial passed, with a loss of 1.716. The install, buckets and the procedures for dead machines were not tried.
+
+| What stopped the reader | Mend |
+|---|---|
+| The evaluator said that the run had no version 0, though the tutorial said that the weights become version 0 | The tutorial says that a site must join first |
+| `quarantine --site` refused a site with no work in the ledger | The page says which names it takes |
+| Right after a region's quarantine, `status` of the idle run didn't name the quarantine | None. The page sends readers to `members` |
+| The runbook's `history --region` lacked the folder and the region | Whole commands |
+| "Halvard's", "target", "the operator's folder", "neighbour" and "flipped" came without a definition | Defined or replaced |
+
+A comparison of the guarantees with those of commit b81419c found two slips. P2 seemed to cover a site's steps from before a refused update.
+P7 no longer said who the replicas are, and held a limit that belongs to P1.
+
 ### What is left
 
-The pronouns are still well above the review's mark. The internals, the reference, the benchmarks and the changelog have not been rewritten.
+The pronouns are still well above the review's mark. The design and the reference got headings, lists and nouns, but no rewrite. The other internals and the benchmarks are as they were.
