@@ -78,11 +78,12 @@ lint-style: dev-packages .venv/tools-installed
 	$(PYTHON) -m ruff format --check
 	$(PYTHON) -m ruff check
 
-# Two runs, since some benchmarks and examples have the same module names. The second is as
+# Several runs, since some benchmarks and examples have the same module names. The later ones are as
 # the oldest Python that the wheel serves.
 lint-types: .venv/tools-installed .venv/torch-installed
 	$(MYPY) lab python bench bench/run .ci/check-compilers
-	$(MYPY) --python-version 3.10 python examples
+	$(MYPY) --python-version 3.10 python examples --exclude examples/llama
+	$(MYPY) --python-version 3.10 examples/llama
 
 lint-tidy: all
 	@echo clang-tidy; printf '%s\n' $(filter %.cc,$(CXX_FILES)) \
