@@ -79,9 +79,9 @@ def test_a_run_with_a_wide_count_opens_whole(tmp_path):
 
 
 def test_format_4_opens_whole():
-    """It has dithered steps, a restore and a closing version. stored/make.py made it."""
+    """It has dithered steps, a rewind, a quarantine and a promotion. stored/make.py made it."""
     command = [HEADWATER, "verify", HERE / "stored" / "format-4", "--json"]
     found = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
-    assert (found["ledger_size"], found["version"]) == (20, 13)
-    assert found["digests"]["10"] == "74716fb9453494ffc91d0206edf27bd5"
-    assert found["digest"] == "bbd0251176a30718b8d3571726b83eaa"
+    assert (found["ledger_size"], found["version"]) == (28, 13)
+    assert found["digests"]["10"] == "8e86b578cd2cf5eb4801828e39de908d"
+    assert found["digest"] == "75c33e6324a329294257dc17453461b8"
