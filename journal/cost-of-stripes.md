@@ -1,7 +1,7 @@
 # What twelve stripes on shared links cost
 
 **The changes on this page are not in 0.3.0.** They change the timing of every connection, and had not been through the whole test suite.
-Commit d2bad40c, on the branch `paced-uploads`, has them, and the page describes that commit.
+Commit d2bad40c has them, and the page describes that commit.
 
 ## The problem
 
