@@ -39,7 +39,8 @@ constexpr double kIdleCores = 0.1;
 constexpr double kConnectionRoundS = 0.4e-3;  // Of CPU at a head, which has the most messages.
 // Leaves room for a seal or an apply to fall into a round.
 constexpr double kUsableCoreShare = 0.8;
-// CPU in nanoseconds, for a byte to or from a site, and then for each value.
+// CPU in nanoseconds, for a byte to or from a site, and then for each value. They suit a Zen 3.
+// A Zen 5 needs about half.
 constexpr double kLanByteNs = 1.3;
 constexpr double kUpdateNs = 0.25;
 constexpr double kRoundNs = 11;
