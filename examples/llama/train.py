@@ -22,7 +22,9 @@ parser.add_argument("--threads", type=int, default=1)
 options = parser.parse_args()
 torch.set_num_threads(options.threads)
 
-rows = ConcatDataset([np.load(file, mmap_mode="r") for file in options.files])
+rows: ConcatDataset[object] = ConcatDataset(
+    [np.load(file, mmap_mode="r") for file in options.files]
+)
 context = len(rows[0])
 model = AutoModelForCausalLM.from_pretrained(options.model).train()
 optimizer = torch.optim.AdamW(model.parameters(), options.rate, betas=(0.9, 0.95))
