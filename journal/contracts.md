@@ -2,7 +2,7 @@
 
 ## The problem
 
-By release 0.2.0 the wrapper had a guard for each misuse that a tester had tried. The next tester then found a sound loop that the guard stopped:
+By release 0.2.0 the wrapper had a guard for each misuse that a model acting as a user had tried. The next such trial then found a sound loop that the guard stopped:
 
 | Guard | Sound jobs that it stopped |
 |---|---|

@@ -39,7 +39,7 @@ An export of a 0.2 run keeps `wqkv`, since no stored byte says how to cut it.
 The same stand-ins go through the function with which `save_pretrained` reverts its conversions. In transformers 5.17 we could build 169 default configurations of causal and multimodal models, with at most 8 experts.
 122 are published as their `state_dict` is, and 46 in a form that `join` follows. Only `hrm_text` is not, since it joins several parameters in one tensor. The slowest trace took 11 s, and most under 1 s.
 
-A tester found that frozen experts were still missing from the export. The trained tensors fitted the file under the first names, and no hub refuses a file that lacks a frozen tensor.
+A model acting as a user found that frozen experts were still missing from the export. The trained tensors fitted the file under the first names, and no hub refuses a file that lacks a frozen tensor.
 So if the two forms differ only in frozen tensors, the published one is tried first. transformers reverts only the conversions that it used in loading, so that is the form of the site's own files.
 
 ## Tied stages

@@ -1,6 +1,6 @@
 # An export of torchtitan's Llama lost its q, k and v matrices
 
-**Found by** a tester, who put the example's export through torchtitan's own converter.
+**Found by** a model acting as a user, who put the example's export through torchtitan's own converter.
 
 **How it showed.** The converter gave 15 tensors of 21, with no error. A run could not start from the model's `state_dict` either.
 

@@ -8,7 +8,7 @@ In a bare majority all versions stopped. With every packet dropped, nothing was 
 **Cause.** Handshakes and small frames passed, so the path counted as direct. The kernel ended a stuck connection after 10 s, the next dial was answered at once, and the parcels came back from the relay.
 
 **Fix.** If a session ends while a packet is being sent again and again, the next one uses segments of 1,200 bytes. A dial that fails clears this, since the path was then simply cut. The direct path so works again, with no relay needed.
-The tester's scripts went from 0.00 and 0.35 of a region's tokens to 1.00, and from no versions to 4.4 a second (one run each).
+The scripts that showed the bug went from 0.00 and 0.35 of a region's tokens to 1.00, and from no versions to 4.4 a second (one run each).
 
 **Test.** `MeshTest.APathThatDropsLongPacketsGetsShortOnes`, with a filter on the listening socket.
 

@@ -1,6 +1,6 @@
 # Two stages' copies of a tied embedding drifted apart
 
-**Found by** a tester, with a pipeline that ties its embedding and its head as Megatron does.
+**Found by** a model acting as a user, with a pipeline that ties its embedding and its head as Megatron does.
 
 **How it showed.** After 400 steps the copies were 0.4% of their way apart, and the export had two tensors.
 
