@@ -660,3 +660,33 @@ that it named, the validation loss was within 0.7% of an unbroken run's at 600, 
 export PYTHONPATH=python:lab:tests/python:examples/gpt
 python bench/client/restoring.py; python bench/client/restoring.py --broken-s 0
 ```
+
+## The main job at 7ea7546
+
+These runs are later than the rest of this page. They had no limit inside regions.
+
+Here commit 7ea7546, `plain`, takes turns with commit b76baea, on seeds 1 to 3 and an idle Zen 3 machine. The period is the median, and the
+other columns are of the worst run.
+
+```console
+$ bench/run main-job b76baea plain
+         seconds to target  busy   goodput  period  p99  of budget
+b76baea  256 240 244        0.954  0.954    3.2     3.6  0.991
+plain    108 107 110        0.976  0.970    3.2     4.3  0.988
+```
+
+The job nearly fills 32 cores, and a site that waits for a core is not busy. The first whole system has one run:
+
+```console
+$ bench/run main-job 2b779bf --seeds 1
+         seconds to target  busy   goodput  period  p99   of budget
+2b779bf  487                0.988  0.988    11.0    11.4  0.987
+```
+
+In `halvard-faults.toml`, sites die and the leader crashes. The target is passed before that scenario's later faults.
+
+```console
+$ bench/run main-job faults
+        seconds to target  busy   goodput  period  p99  of budget
+faults  116 108 110        0.962  0.951    3.2     6.9  0.992
+```
