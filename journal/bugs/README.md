@@ -104,6 +104,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The Trainer's callback made a stream train on its validation rows](held-out-rows-are-trained.md)
 - [A region with 30 times the rate was hardly limited](high-rate-region-is-not-limited.md)
 - [`headwater history` ended a hub that had one rotten bit](history-meets-rot.md)
+- [A hook that cleared the gradients hid the weight decay](hook-hides-gradients.md)
 - [After `join`, a copy of the model couldn't be compiled or scripted](hooks-break-copies.md)
 - [A hub with a new disk gave up one checkpoint after another](hub-chases-checkpoints.md)
 - [A hub that had begun to serve stopped again](hub-stops-serving.md)
@@ -138,7 +139,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A region whose link can't carry a sketch loses its work](link-too-thin-for-a-sketch.md)
 - [A load of a few rows went out as work](load-of-few-rows.md)
 - [A load rewound an integer buffer that the loop kept](load-rewinds-an-integer.md)
+- [A NumPy or C++ site's load erased other sites' writes to buffers](load-rewinds-buffers.md)
 - [With little noise and long versions, the export is worse than one site's model (the rule's nature)](long-versions-end-worse.md)
+- [The Lookahead of timm took back other sites' work](lookahead-goes-unnoticed.md)
 - [A path that loses a quarter of its packets was used, though a relay was sound](lossy-path-is-used.md)
 - [A hub that had lost its revocations took an incomplete list for whole](lost-list-is-mended-by-one-that-missed.md)
 - [With two heads, updates that were called lost were applied](lost-update-is-applied.md)
@@ -181,11 +184,13 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A hub whitened by its own file, against the ledger's rule](outer-rate-counts-in-each-region.md)
 - [Overloaded hubs removed running sites as silent](overloaded-hub-removes-sites.md)
 - [A site's own count in a buffer was set back after its hub paused](own-count-falls-back.md)
+- [A count in a float buffer of one site was set back after an outage](own-count-is-set-back.md)
 - [A program with its own `proto/common.proto` aborted before `main`](own-proto-aborts-program.md)
 - [Three things kept a pass from ending (one is open)](pass-does-not-end.md)
 - [A path that dropped only large packets cost a region its work, or stopped versions](path-drops-large-packets.md)
 - [One pause let a site's padded steps count for good](pause-hides-padded-steps.md)
 - [A test's paused hub went on by itself](paused-hub-is-woken.md)
+- [Paying out a user's momentum lost applied work](pay-out-loses-work.md)
 - [A version that only a minority could rebuild was never stored](pin-is-never-stored.md)
 - [`pin` said "stored on a majority" of a version that one disk had](pin-is-on-one-disk.md)
 - [A recent version was deleted while its pin was on the way](pin-loses-race.md)
@@ -212,6 +217,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`/readyz` can be 200 for a moment after a cut, while the hub is far behind](ready-just-after-a-cut.md)
 - [`/readyz` was 200 for a hub that was far behind](ready-while-behind.md)
 - [Open: a rebooted replica in a bare majority needs an operator](rebooted-replica-needs-an-operator.md)
+- [A NumPy loop that rebinds an array trains for nothing (a contract)](rebound-array-is-not-sent.md)
 - [One log line that couldn't be written ended the receipts](receipts-stop-after-failed-log.md)
 - [A recent restore couldn't be pinned once its source was released](recent-restore-cannot-be-pinned.md)
 - [A Python site's record dated a step before the merge that it began from](recorded-step-begins-too-early.md)
@@ -230,6 +236,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A buffer that the loop replaced was sent stale, or crashed the step](replaced-buffer-is-not-followed.md)
 - [A replaced head that was cut off began a new shift from its old version](replaced-head-begins-a-shift.md)
 - [A site whose optimizer had replaced its masters sent only zeros](replaced-masters.md)
+- [After several restarts of a hub, lost writes to buffers weren't sent again](replaced-model-drops-writes.md)
 - [A checkpoint's momentum wasn't checked if it was replayed](replayed-momentum-is-unchecked.md)
 - [A replica of `DataParallel` ran the original model](replica-runs-the-original.md)
 - [A write that a version had was sent again, over a newer one](resent-write-erases-newer.md)
@@ -269,7 +276,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [With DeepSpeed's `round_robin_gradients`, the run's tensors were scrambled](round-robin-scrambles-tensors.md)
 - [One large edit of a row went out as work (a contract)](row-edit-overshoots.md)
 - [Rows that only one region trains learn slowly (the rule's nature)](rows-of-one-region-learn-slowly.md)
-- [Rows that only one region trains learn slowly (open)](rows-of-one-region-learn-slowly.md)
 - [`status` called a ruined version good](ruined-version-is-called-good.md)
 - [A save right after a sparse model's load made that load pass as work](save-hides-a-load.md)
 - [The documented way to start from a Pythia or a Mixtral failed](saved-folder-is-refused.md)
@@ -314,6 +320,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A split inside a striped hub stopped a bare majority](split-hub-stops-versions.md)
 - [Hubs that don't vote and can't reach each other stopped all versions](spokes-stop-versions.md)
 - [A run that a pipeline began lost the names of tied tensors](stages-lose-tied-names.md)
+- [A stale site's BatchNorm statistics overwrote the run's](stale-statistics-overwrite-the-run.md)
+- [After a cut, stale writes of integers erased another site's later ones](stale-write-hides-a-later-one.md)
 - [A hub that started on a full disk exited](start-on-full-disk-exits.md)
 - [Starting a run over forgot its revocations](starting-over-forgets-revocations.md)
 - [A site in a checkpoint hid a load into a new run](stateful-site-wipes-first-load.md)
@@ -366,6 +374,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A search for the rate, or a write to a few rows, can pass as work (a contract)](unannounced-changes-pass-as-work.md)
 - [The version that undoes a restore was deleted](undo-is-thinned.md)
 - [The version before a restore sometimes never got a digest](undo-version-has-no-digest.md)
+- [With a slow disk in a bare majority, the undo of a restore waits for minutes (open)](undo-waits-for-a-slow-disk.md)
 - [A spare that couldn't hear its head stopped a bare majority](unheard-spare-stops-versions.md)
 - [With full disks, nothing said why `unpin` freed no room](unpin-frees-no-room.md)
 - [Decay that a site doesn't report is amplified (a contract)](unreported-decay-is-amplified.md)
