@@ -76,3 +76,7 @@ P7 no longer said who the replicas are, and held a limit that belongs to P1.
 ### What is left
 
 The pronouns are still well above the review's mark. The design and the reference got headings, lists and nouns, but no rewrite. The other internals and the benchmarks are as they were.
+
+## A second pass
+
+A second pass over the feature pages, the guarantees and the reference took pronouns from 55 to 43 in 1,000 words, and table cells of over 30 words from 12 to 6. The manual now calls a hub that votes a voter. Most of the internals were not rewritten, and no newcomer has followed the new pages.
