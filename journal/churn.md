@@ -64,4 +64,11 @@ It had missed a step, and the two other hubs owned all shards, so their links ha
 ## A failing seed
 
 At 5cc80ce9, `headwater-sim --kind hubs --spares --seeds 20848` fails with "no progress after the faults ended". Versions go on. But a hub that doesn't vote is still fetching steps 38 versions back,
-and lacks two of the ledger's older entries. Those may be waiting behind the steps on its full link. We did not trace it further. The seed passes at b81419cf, and we don't know which later change made it fail.
+and lacks two of the ledger's older entries. The seed passes at b81419cf, and we don't know which later change made it fail.
+
+A later trace at f413578d showed that the hub is current, and doesn't need those steps. It asks for each new step while the leader is still pushing it, and the requests that we read were never withdrawn.
+So the leader's catch-up lane stays about 27 versions behind, and the answers about old entries come last in that lane.
+A hub withdrew a request only if it had sealed the payload. It now withdraws each request that it no longer wants. The seed passes with that, and `FetchingTest` has the case.
+Old entries still come last, so a link that stays full of wanted fetches can still hold them up.
+
+In `--kind sites --spares --seeds 20526`, one site of three ranks gets a single update applied after the faults, while the other sites go on. The cause is unknown.

@@ -24,8 +24,8 @@ class Hub : PayloadStore, Wan, Jobs {
 
   void Think(const WantedPayload& wanted) {
     for (auto& job : std::exchange(jobs_, {})) job();
-    fetcher_.Pursue(archive.Holds(wanted.payload) ? std::vector<WantedPayload>{}
-                                                  : std::vector{wanted});
+    fetcher_.Pursue(!wants_ || archive.Holds(wanted.payload) ? std::vector<WantedPayload>{}
+                                                             : std::vector{wanted});
   }
   void Tick(const WantedPayload& wanted) {
     Think(wanted);
@@ -36,6 +36,7 @@ class Hub : PayloadStore, Wan, Jobs {
     hubs_[to].fetcher_.OnShard(context_.self, wanted.id, header.shard(), parcel.body);
     parcels_.pop_front();
   }
+  void WantNothing() { wants_ = false; }
   [[nodiscard]] std::size_t queued() const { return parcels_.size(); }
   void AddSpare() { config_.regions[context_.self].machines.resize(2); }
 
@@ -89,6 +90,7 @@ class Hub : PayloadStore, Wan, Jobs {
   std::map<std::uint32_t, Bytes> shards_;
   std::deque<std::function<void()>> jobs_;
   std::deque<std::pair<RegionId, Parcel>> parcels_;
+  bool wants_ = true;
 
  public:
   Archive archive{context_, *this, [](auto&&...) {}};
@@ -98,7 +100,9 @@ class Hub : PayloadStore, Wan, Jobs {
   Fetcher fetcher_{context_, archive};
 };
 
-TEST(FetchingTest, AHubThatGetsAPayloadElsewhereWithdrawsItsRequests) {
+// Hub 1 asks hub 0 for a payload, until `end_need` is done to it.
+void ExpectWithdrawal(
+    const std::function<void(Hub&, const WantedPayload&, const Shards&)>& end_need) {
   const Instant now = Instant() + std::chrono::hours(1);
   std::deque<Hub> hubs;
   for (RegionId region = 0; region < kHubs; ++region) hubs.emplace_back(region, hubs, now);
@@ -107,14 +111,21 @@ TEST(FetchingTest, AHubThatGetsAPayloadElsewhereWithdrawsItsRequests) {
   hubs[0].archive.AddAll(wanted.id, payload);
   hubs[0].Tick(wanted);
   wanted.payload = hubs[0].archive.Sealed(wanted.id.name).value();
-  const auto talk = [&] {
-    for (int turn = 0; turn < 8; ++turn) hubs[turn % 2].Think(wanted);
-  };
-  talk();
+  for (int turn = 0; turn < 8; ++turn) hubs[turn % 2].Think(wanted);
   ASSERT_GT(hubs[0].queued(), 0);
-  hubs[1].archive.AddAll(wanted.id, payload);
-  talk();
+  end_need(hubs[1], wanted, payload);
+  for (int turn = 0; turn < 8; ++turn) hubs[turn % 2].Think(wanted);
   EXPECT_EQ(hubs[0].queued(), 0);
+}
+
+TEST(FetchingTest, AHubThatGetsAPayloadElsewhereWithdrawsItsRequests) {
+  ExpectWithdrawal([](Hub& hub, const WantedPayload& wanted, const Shards& payload) {
+    hub.archive.AddAll(wanted.id, payload);
+  });
+}
+
+TEST(FetchingTest, AHubThatNoLongerWantsAPayloadWithdrawsItsRequests) {
+  ExpectWithdrawal([](Hub& hub, const WantedPayload&, const Shards&) { hub.WantNothing(); });
 }
 
 TEST(FetchingTest, WithSparesACheckpointWaitsASecondForALoanAndBorrowsNoBudgetMeanwhile) {

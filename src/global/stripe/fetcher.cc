@@ -93,12 +93,12 @@ bool Fetcher::DropIfWrong(const proto::PayloadRef& payload) {
   return true;
 }
 
-// The payload may have come from a site or from another machine of the region.
+// The payload may have come from its owners, a site or another machine of the region.
 void Fetcher::WithdrawNeedless() const {
   for (RegionId region = 0; region < context_.regions(); ++region) {
     std::set<Digest> names;
     for (const auto& [shard, request] : peers_[region].asked) {
-      if (!wanted_.contains(shard.first) && archive_.Sealed(shard.first)) names.insert(shard.first);
+      if (!wanted_.contains(shard.first)) names.insert(shard.first);
     }
     for (const Digest& name : names) {
       proto::HubMessage none;
