@@ -405,4 +405,5 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Weight decay inside ZeRO was reported by AdamW's rule](zero-hides-its-decay.md)
 - [After one NaN, a ZeRO site never contributed again](zero-optimizer-stays-nan.md)
 - [With 32 regions at the thinnest budget, messages overspent it](messages-overspend-the-floor.md)
+- [A second phase skipped as many steps as its checkpoint had made](second-phase-skips-steps.md)
 - [A mixture of many sets made sites wait, and train repeats](many-sets-starve.md)

@@ -56,12 +56,10 @@ def lead_of(
     if not schedule or not schedule.step:
         return 0
     noted = note_of(schedule, length, start, saved)
+    if noted and noted.start != start:  # Its steps were those of another phase.
+        return 0
     # Unless the run has gone back, a note from further on is another run's.
-    if (
-        noted
-        and (noted.length, noted.start) == (length, start)
-        and (noted.run <= now.run or now.rewinds)
-    ):
+    if noted and noted.length == length and (noted.run <= now.run or now.rewinds):
         return noted.ahead
     return max(0.0, schedule.step * length - now.likely)
 

@@ -47,7 +47,9 @@ class Schedulers:
         return next((Lead(*note) for note in notes if note), None)
 
     def note(self, lead: Lead) -> None:
-        if (earlier := self.noted) and lead.ahead == earlier.ahead:
+        if (earlier := self.noted) and lead.start != earlier.start:
+            self._run_went_back = True  # A new phase counts from 0 again.
+        elif earlier and lead.ahead == earlier.ahead:
             # A run from a backup may count as many rewinds as the old run came to.
             self._run_went_back |= lead.rewinds != earlier.rewinds or lead.run < earlier.run
         for each, _ in self._each:

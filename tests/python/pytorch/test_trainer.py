@@ -103,6 +103,14 @@ def test_a_second_job_raises_and_then_trains_as_the_error_says(any_run):
     assert job.rates == pytest.approx([0.001 * (1 - step / 20) for step in range(20)])
 
 
+@pytest.mark.parametrize("saved", [10, 30])
+def test_a_second_phase_makes_all_its_steps_from_a_checkpoint_of_the_first(any_run, saved):
+    Job(any_run, max_steps=30, save_strategy="steps", save_steps=10).train()
+    job = Job(any_run, options={"start_step": 30}, max_steps=20)
+    job.train(resume_from_checkpoint=str(any_run.folder / "trainer" / f"checkpoint-{saved}"))
+    assert job.rates == pytest.approx([0.001 * (1 - step / 20) for step in range(20)])
+
+
 def test_a_fast_trainer_takes_more_epochs_and_a_slow_one_fewer_steps(any_run):
     other = Climber(any_run, tokens_per_step=8000)
 
