@@ -327,3 +327,16 @@ Of its seeds 101 to 700, only 697 fails. Seeds 101 to 400 of `--kind data --spar
 ## The outside checker of release 0.3.0
 
 A second reader found two of its changes too broad. Any overlap with a fault in several regions excuses a whole gap between versions. And a gap of 4 s between a site's updates counts as long work, where the product asks for 45 steps.
+
+## After b81419c
+
+A second reader found these checks weaker. Their repairs have had no second reading.
+
+| Check | What it let through | Now |
+|---|---|---|
+| A lossy path gives way to a relay | 195 s to notice and 5 s a parcel, where it had 15 s and 1 s | `LossyPathTest` holds the old limits on a simulated clock. It feeds in the kernel's counters, and has no TCP. The test on real sockets stays beside it, with the loose limits |
+| `dial_as` | Either of two answers | Only a site address's own, with its name |
+| The lab's `slow_sites_kept` | Any site's absence, while its receipts spoke of a quarantine | Only a site that the scenario had broken is excused. A forged record shows it |
+| The ledger's fuzzer | It never parsed an entry back | It compares `at` with the manifest, beside the bytes |
+| The tests of splits | 600 s for a launch | 240 s again |
+| The simulator's durability, under `--voters` only | A rebooted hub that once voted must hold what it had shown, and not every chosen entry | Still so |

@@ -233,11 +233,9 @@ def greet_as(stack, port, credential):
 
 def dial_as(stack, port, credential):
     channel = greet_as(stack, port, credential)
-    verdict = channel.recv(1)
-    if verdict != b"\x01":  # A site_address accepts with its own name.
-        assert verdict == b"\x04"
-        size = int.from_bytes(channel.recv(2), "little")
-        assert channel.recv(size) == f"127.0.0.1:{port}".encode()
+    assert channel.recv(1) == b"\x04"  # A site_address accepts with its own name.
+    size = int.from_bytes(channel.recv(2), "little")
+    assert channel.recv(size) == f"127.0.0.1:{port}".encode()
     return channel
 
 

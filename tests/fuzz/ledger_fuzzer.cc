@@ -17,6 +17,7 @@ void Offer(std::string bytes, Ledger& ledger) {
   if (!ledger.Admits(manifest).ok()) return;
   ledger.Append(manifest, bytes);
   HW_CHECK(*ledger.ReadBytes(ledger.size()) == bytes);
+  HW_CHECK(ledger.at(ledger.size()).SerializeAsString() == manifest.SerializeAsString());
   HW_CHECK(ledger.DigestAt(ledger.size()) == ledger.head());
   for (const proto::Judgement& judgement : manifest.judgements()) {
     HW_CHECK(ledger.Lookup(FromProto(judgement.delta())) ==

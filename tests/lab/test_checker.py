@@ -309,6 +309,13 @@ def the_slow_site_is_removed(record):
                 model["members"] = [name for name in model["members"] if name != "oslo-0"]
 
 
+@caught_by("slow_sites_kept")
+def the_slow_site_is_removed_as_if_it_were_broken(record):
+    the_slow_site_is_removed(record)
+    for receipt in only(site(record, "oslo/0"), "receipt"):
+        receipt["refusal"] = "the hub has quarantined the site"
+
+
 @caught_by("sites_keep_running")
 def a_site_fails(record):
     act(record, "exit", name="site:oslo/0", code=1, detail="it failed")

@@ -212,7 +212,8 @@ TEST_F(MeshTest, APathThatDropsLongPacketsGetsShortOnes) {
 }
 
 // Region 2 could relay each parcel in a small part of a second. The lossy path too may be that
-// quick for a long while, by luck, so the route is checked as well.
+// quick for a long while, by luck, so the route is checked as well. The kernel picks the
+// losses here, so LossyPathTest holds the limits on time.
 TEST_F(MeshTest, APathThatLosesAQuarterOfItsPacketsGivesWayToARelay) {
   Start(1, config_);
   Start(2, config_);

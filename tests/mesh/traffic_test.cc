@@ -57,6 +57,8 @@ class TrafficTest : public ::testing::Test {
                ByteView body) override {
       out.Add(test.now_, StreamBytes(frame, body.size()));
       other_bytes += StreamBytes(frame, body.size()) - body.size();
+      if (peer == lossy_peer && path != Path::kReply)
+        lossy_bytes += StreamBytes(frame, body.size());
       test.flights_.emplace(test.now_ + OneWay(self, peer),
                             Flight{self, peer, path, std::move(frame), CopyBytes(body)});
     }
@@ -75,6 +77,8 @@ class TrafficTest : public ::testing::Test {
     Instant message_at;
     std::map<RegionId, Instant> gave_up_at;
     bool paused = false;
+    std::optional<RegionId> lossy_peer;  // The kernel reports that a quarter is sent again.
+    std::uint64_t lossy_bytes = 0;       // Since the last poll.
   };
 
   explicit TrafficTest(RegionId regions = 5) : regions_(regions) {
@@ -143,7 +147,13 @@ class TrafficTest : public ::testing::Test {
 
   void Tick(Hub& hub) const {
     if (now_.time_since_epoch() % Traffic::kPollGap == 0s) {
-      for (const auto& [peer, cause] : hub.traffic.Poll(std::vector<Traffic::PeerUse>(regions_))) {
+      std::vector<Traffic::PeerUse> uses(regions_);
+      if (hub.lossy_peer) {
+        WireUse& use = uses[*hub.lossy_peer].outbound;
+        use.retransmitted_bytes = hub.lossy_bytes / 3;
+        use.stream_bytes_out = std::exchange(hub.lossy_bytes, 0) + use.retransmitted_bytes;
+      }
+      for (const auto& [peer, cause] : hub.traffic.Poll(uses)) {
         hub.gave_up_at[peer] = now_;
         hub.traffic.CloseOutbound(peer);
         hub.traffic.CloseInbound(peer);
@@ -323,6 +333,69 @@ TEST_F(TrafficTest, APausedPeerIsNoticedAndHoldsUpNoOther) {
   ASSERT_EQ(hubs_[1].gave_up_at.size(), 1);
   EXPECT_LT(hubs_[1].gave_up_at[2] - paused_at, 2300ms);
   EXPECT_DOUBLE_EQ(hubs_[1].traffic.link().bytes_per_s, hubs_[3].traffic.link().bytes_per_s);
+}
+
+// Region 0 sends to region 1, and region 2 can relay. A parcel is 20 ms of the budget.
+class LossyPathTest : public TrafficTest {
+ protected:
+  LossyPathTest() : TrafficTest(3) { hubs_[0].lossy_peer = 1; }
+
+  void Disconnect() {
+    std::erase_if(flights_,
+                  [](const auto& at) { return at.second.from != 2 && at.second.to != 2; });
+    for (const RegionId self : {0U, 1U}) {
+      hubs_[self].traffic.CloseOutbound(1 - self);
+      hubs_[self].traffic.CloseInbound(1 - self);
+    }
+  }
+
+  void Connect() {
+    ++session_;
+    for (const RegionId self : {0U, 1U}) {
+      hubs_[self].traffic.OpenOutbound(1 - self, session_, 2 * OneWay(0, 1));
+      hubs_[self].traffic.OpenInbound(1 - self, session_);
+    }
+  }
+
+  // A session that ends is dialled again at once.
+  bool RelaysAParcelWithin(Duration limit) {
+    const std::uint64_t before = hubs_[1].received_bytes;
+    ++order_;
+    hubs_[0].traffic.Add({0,
+                          1,
+                          wire::LIVE,
+                          order_,
+                          {},
+                          std::to_string(order_),
+                          MakeBlob(Bytes(kParcelBytes, std::byte{1}))});
+    for (const Instant end = now_ + limit; now_ < end && hubs_[1].received_bytes == before;) {
+      Run(kStep);
+      if (hubs_[0].gave_up_at.erase(1) == 0) continue;
+      Disconnect();
+      Connect();
+    }
+    return hubs_[1].received_bytes == before + kParcelBytes &&
+           hubs_[0].traffic.report().relayed == std::vector<RegionId>{1};
+  }
+
+  void ExpectTheRelayToTakeOver() {
+    const Instant noticed = now_ + 15s;
+    EXPECT_FALSE(RelaysAParcelWithin(1s)) << "a new path gets a trial";
+    while (now_ < noticed + 45s) ASSERT_TRUE(RelaysAParcelWithin(1s) || now_ < noticed);
+  }
+
+  std::uint32_t session_ = 1;
+  std::uint64_t order_ = 0;
+};
+
+TEST_F(LossyPathTest, GivesWayToARelayInTime) { ExpectTheRelayToTakeOver(); }
+
+TEST_F(LossyPathTest, GivesWayInTimeIfLostHandshakesOpenItLate) {
+  Disconnect();
+  Run(20s);
+  EXPECT_TRUE(RelaysAParcelWithin(1s));
+  Connect();
+  ExpectTheRelayToTakeOver();
 }
 
 }  // namespace

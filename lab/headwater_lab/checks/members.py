@@ -64,6 +64,14 @@ def _restored(record: Record, region: Region) -> list[float]:
     ]
 
 
+def _answered(record: Record, site: Site, since: float) -> Iterator[float]:
+    """When the site got receipts. A site that was broken is back only once it is released."""
+    mended = any(start < since for start, _ in record.history.broken(site))
+    for line in only(record.sites[site], "receipt"):
+        if line["t"] > since and not (mended and tells_of_quarantine(line)):
+            yield line["t"]
+
+
 def slow_sites_kept(record: Record) -> Iterator[str]:
     """A site that stays up beside its hub is in every round, once it has had time to join."""
     settle_s = record.scenario.silence_s + DELIVERY_S
@@ -76,9 +84,7 @@ def slow_sites_kept(record: Record) -> Iterator[str]:
         for site in record.scenario.sites_of(region):
             healthy = spans.common(joined(record, site), record.history.training(site))
             for start, end in spans.common(healthy, hub_ran):
-                receipts = only(record.sites[site], "receipt")
-                answered = (line["t"] for line in receipts if not tells_of_quarantine(line))
-                back = min((t for t in answered if t > start), default=end)
+                back = min(_answered(record, site, start), default=end)
                 later = (line for line in rounds if back + settle_s < line["t"] < end)
                 absent = (line for line in later if site.member not in line["members"])
                 if missed := next((x for x in absent if not _starved(record, site, x["t"])), None):

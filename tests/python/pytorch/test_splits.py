@@ -10,7 +10,7 @@ import torch
 import torch.distributed as dist
 from headwater import Place
 from headwater.pytorch.places import piece_of
-from local_run import LocalRun, output_of
+from local_run import PATIENCE_S, LocalRun, output_of
 from loops import EXACT
 from safetensors.torch import load_file
 from splits import SPLITS, Model, local, mesh_of, noise, split_tensors
@@ -29,7 +29,7 @@ LOSSLESS = "beat = 0.1\nwan_bits = 32\nlan_bits = 32\nmodel_bits = 32"  # It sti
 
 def torchrun(task, *runs):
     hubs = json.dumps([run.options() for run in runs], default=str)
-    launch(Path(__file__).with_name("splits.py"), task, hubs, ranks=4)
+    launch(Path(__file__).with_name("splits.py"), task, hubs, ranks=4, timeout_s=2 * PATIENCE_S)
 
 
 @pytest.mark.parametrize(

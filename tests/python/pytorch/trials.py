@@ -43,7 +43,7 @@ ON_DEVICE = "-on-device"  # After the name of a case.
 IN_FP32, IN_BF16 = (1e-4, 1e-5), (0.03, 0.03)
 
 
-def launch(script, *words, ranks):
+def launch(script, *words, ranks, timeout_s=5 * PATIENCE_S):
     """Returns what the ranks print."""
     paths = [Path(script).parent, Path(__file__).parent, ROOT / "examples/megatron"]
     paths += [ROOT / "tests/python", ROOT / "lab", ROOT / "python"]
@@ -51,7 +51,7 @@ def launch(script, *words, ranks):
     launcher = ["-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"]
     command = [sys.executable, *launcher, f"--nproc-per-node={ranks}", script, *words]
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
-    return output_of(subprocess.Popen(command, env=environment, **pipes), 5 * PATIENCE_S)
+    return output_of(subprocess.Popen(command, env=environment, **pipes), timeout_s)
 
 
 def llama(seed):
