@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import struct
 import subprocess
 from pathlib import Path
 
@@ -79,9 +80,47 @@ def test_a_run_with_a_wide_count_opens_whole(tmp_path):
 
 
 def test_format_4_opens_whole():
-    """It has dithered steps, a rewind, a quarantine and a promotion. stored/make.py made it."""
+    """stored/make.py made it, and wrote down what another hub's disk gave."""
     command = [HEADWATER, "verify", HERE / "stored" / "format-4", "--json"]
     found = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
-    assert (found["ledger_size"], found["version"]) == (28, 13)
-    assert found["digests"]["10"] == "8e86b578cd2cf5eb4801828e39de908d"
-    assert found["digest"] == "75c33e6324a329294257dc17453461b8"
+    expected = json.loads((HERE / "stored" / "format-4.json").read_text())
+    assert len(expected["digests"]) > 1, "no step is replayed"
+    assert {key: found[key] for key in expected} == expected
+
+
+def records_of(file):
+    """Bodies by tag, as docs/internals/formats.md frames them."""
+    data, at, records = file.read_bytes(), 16, {}
+    while at < len(data):
+        tag, length = struct.unpack_from("<qQ", data, at)
+        at += 40 + length
+        records[tag] = data[at - length : at]
+    return records
+
+
+def test_format_4_has_a_snapshot_and_a_chapter_with_each_new_kind_of_entry():
+    """All but `legacy`, which only a run from a backup has, and a refusal for a quarantine."""
+    ledger = records_of(HERE / "stored/format-4/ledger.hw")
+    chapter = records_of(HERE / "stored/format-4/chapters/000000.hw")
+    assert struct.unpack("<QQ", ledger[-20])[0] == 1024
+    assert ledger[-21]
+    assert min(tag for tag in ledger if tag > 0) == 1025
+    assert list(chapter) == [*range(1, 1025)]
+    # Messages that are put end to end parse as one, with the fields of all.
+    command = ["protoc", f"-Iheadwater={HERE.parents[1] / 'src'}", "headwater/proto/manifest.proto"]
+    command += ["--decode=headwater.proto.Manifest"]
+    text = subprocess.check_output(command, input=b"".join(chapter.values()), timeout=60)
+    words = set(text.decode().replace(":", " ").split())
+    assert {"rewind", "milestone", "voters", "evaluations", "link_use"} - words == set()
+    assert {"quarantines", "ORDERED"} - words == set()
+    assert {"data", "whole", "sets", "bars", "leased", "returned", "samples"} - words == set()
+
+
+def test_format_4_is_read_down_to_its_chapter(tmp_path):
+    disk = shutil.copytree(HERE / "stored" / "format-4", tmp_path / "disk")
+    chapter = bytearray((disk / "chapters/000000.hw").read_bytes())
+    chapter[-1] ^= 1
+    (disk / "chapters/000000.hw").write_bytes(chapter)
+    command = [HEADWATER, "verify", disk, "--json"]
+    found = json.loads(subprocess.run(command, capture_output=True, check=False).stdout)
+    assert not found["ok"]

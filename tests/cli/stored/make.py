@@ -2,7 +2,8 @@
 
     .venv/bin/python tests/cli/stored/make.py format-4
 
-It keeps one hub's disk, and prints what `verify` finds on another's, for the test to expect.
+It keeps one hub's disk, and writes what `verify` finds on another's to NAME.json, for the test.
+It replaces both, so never give it the name of a released format. It takes about ten minutes.
 """
 
 import itertools
@@ -17,15 +18,19 @@ sys.path[:0] = [str(HERE.parents[1] / "python"), str(HERE.parents[2] / "python")
 
 import numpy as np  # noqa: E402
 from command import call  # noqa: E402
-from headwater import ArraySite  # noqa: E402
+from headwater import ArraySite, Data  # noqa: E402
 from local_run import REGIONS, LocalRun, headwater_command, step_until  # noqa: E402
 from readers import reader_of  # noqa: E402
 
 RANDOM = np.random.default_rng(4)
+CHAPTER_ENTRIES = 1024
 
 
-def train(run, versions):
-    """Dense, quiet and sparse tensors, so that steps have every kind of segment, and a buffer."""
+def train(run, versions, commands=()):
+    """Dense, quiet and sparse tensors, so that steps have every kind of segment, and a buffer.
+
+    It makes so many versions, and as many again after each of the operator's `commands`.
+    """
     shapes = {"dense": (16, 64), "quiet": (50,), "rows": (64, 16), "statistic": (3,)}
     models = [
         {name: np.zeros(shape, np.float32) for name, shape in shapes.items()} for _ in REGIONS
@@ -34,10 +39,12 @@ def train(run, versions):
         run.join(ArraySite, model, region=region, buffers=["statistic"])
         for model, region in zip(models, REGIONS, strict=True)
     ]
-    turns = itertools.cycle(zip(sites, models, strict=True))
+    loaders = [iter(site.batches(Data("rows", 1_000_000), 4)) for site in sites]
+    turns = itertools.cycle(zip(sites, models, loaders, strict=True))
 
     def step():
-        site, model = next(turns)
+        site, model, loader = next(turns)
+        next(loader)
         model["dense"] += 1e-2 * RANDOM.standard_normal(shapes["dense"], np.float32)
         model["quiet"] += 1e-6 * RANDOM.standard_normal(shapes["quiet"], np.float32)
         model["rows"][RANDOM.integers(8) * 8] += 1e-2
@@ -45,11 +52,23 @@ def train(run, versions):
         site.report_loss(2.0)
         site.step(100)
 
-    last = sites[0].version.number + versions
-    step_until(lambda: sites[0].version.number >= last, step)
+    def make_versions():
+        last = sites[0].version.number + versions
+        step_until(lambda: sites[0].version.number >= last, step)
+
+    make_versions()
+    for command, *words in commands:
+        headwater_command(command, run.folder, *words)
+        make_versions()
     for site in sites:
         site.leave()
     run.export()  # It waits for the closing version.
+
+
+def fill_a_chapter(run):
+    """With small entries. All that came before is then in a chapter, and in a snapshot."""
+    for command in ("quarantine", "release") * (CHAPTER_ENTRIES // 2):
+        headwater_command(command, run.folder, "--region=north", "--site=site-0")
 
 
 def main(name):
@@ -64,16 +83,19 @@ def main(name):
             train(run, 4)
             with reader_of(run).hold(3) as version:
                 version.report({"loss": 2.5})
-            for command in ("quarantine", "release"):
-                headwater_command(command, run.folder, "--region=north", "--site=site-0")
             call("pin", run.folder, "3")  # It fails if `keep_every_tokens` has pinned that one.
             headwater_command("promote", run.folder, "--region=east")
             headwater_command("restore", run.folder, "3", "--rewind")
+            headwater_command("data", "skip", run.folder, "--from=4", "--to=4")
+            train(run, 3, [("quarantine", "--region=south"), ("release", "--region=south")])
+            fill_a_chapter(run)
             train(run, 4)
         kept, other = (run.folder / "data" / region for region in REGIONS)
-        shutil.copytree(kept, HERE / name)
         found = json.loads(headwater_command("verify", other, "--json"))
-        print({key: found[key] for key in ("ledger_size", "version", "digest", "digests")})
+        expected = {key: found[key] for key in ("ledger_size", "version", "digest", "digests")}
+        shutil.rmtree(HERE / name, ignore_errors=True)
+        shutil.copytree(kept, HERE / name)
+        (HERE / f"{name}.json").write_text(json.dumps(expected, indent=2) + "\n")
 
 
 if __name__ == "__main__":
