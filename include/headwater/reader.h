@@ -123,7 +123,8 @@ class HeldVersion {
 };
 
 // One connection, for one thread. A hub that has not recovered answers kUnavailable to all but
-// StatusJson. After any kUnavailable, the next call connects again.
+// StatusJson. After any kUnavailable, the next call connects again. A reader keeps to the run that
+// answered it first. If another run takes over the address, its calls fail with kRefused.
 class Reader {
  public:
   // `timeout` bounds each silence of the hub, not a whole transfer.

@@ -8,8 +8,12 @@ had no check either, and would have gone on at their old index.
 
 **Cause.** Only the credential told a reader which run it had reached. A run from a backup may keep the credentials, and numbers its versions from 0.
 
-**Fix.** `SameRun` remembers the digest of the ledger's first entry, which backups use to tell runs apart too. A reader checks it before it holds a version
-or reports, and a command that follows checks it whenever it looks for a hub. Another digest is a lasting error. Following the new run would be
-wrong for a loop that names its results by version. The calls of the C++ `Reader` that hold nothing still don't check.
+**Fix.** A head puts its ledger's origin into every answer, and a `HubChannel` puts the first origin that it heard into every question.
+A head with another origin acts on none of them, and the reader gets a lasting error. Following the new run would be wrong for a loop that
+names its results by version. A hub with an empty ledger has no origin, and gives such a reader only its status.
 
-**Test.** `test_readers_of_the_old_run_dont_take_the_new_one_for_it`.
+**What failed.** The first fix read the ledger's first entry before each hold or report. Other calls went unchecked, and a channel could dial again
+between the check and the question. Reading that entry before every call would have made exports depend on old entries, which a hub may lack.
+The origin is the same digest, but every snapshot of the ledger has it.
+
+**Tests.** `test_readers_of_the_old_run_dont_take_the_new_one_for_it`, `ReaderTest.NoCallReachesAnotherRunAtTheSameAddress` and `ReaderTest.ReadsAndHoldsNeedNoOldEntries`.

@@ -5,7 +5,6 @@
 #include <thread>
 
 #include "base/try.h"
-#include "client/reader/same_run.h"
 
 namespace headwater {
 namespace {
@@ -19,15 +18,16 @@ constexpr auto kLongestQuiet = std::chrono::seconds(3);
 
 Status ReadAtAnyHub(const ClusterFolder& cluster, const ReaderArguments& arguments, bool follow,
                     const std::function<Status(const HubFinder::Hub&, HubChannel&)>& read) {
-  SameRun same_run;
+  std::uint64_t origin = 0;
   const auto attempt = [&]() -> Status {
     const auto found = FindServingHub(cluster, arguments.region, FromSeconds(arguments.timeout_s));
     HW_TRY(found);
     const auto address = AddressBook::Parse(found->address);
     HW_TRY(address);
-    HubChannel hub(found->tls, *address, FromSeconds(arguments.timeout_s));
-    if (follow) HW_TRY(same_run.Check(hub));
-    return read(*found, hub);
+    HubChannel hub(found->tls, *address, FromSeconds(arguments.timeout_s), origin);
+    Status status = read(*found, hub);
+    origin = hub.origin();
+    return status;
   };
   for (std::string said;; std::this_thread::sleep_for(4 * kPollPeriod)) {
     Status status = attempt();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <ctime>
 #include <mutex>
 
@@ -285,6 +286,7 @@ class RunningHead final : private HubView, public StripeHost {
 
   bool Settle() override {
     const bool acted = head_->Settle();
+    origin_ = head_->agreement().ledger().origin().low;
     if (const std::pair shown(head_->shown(), head_->serving());
         std::exchange(told_shown_, shown) != shown)
       assignment().peers.NoteShown(assignment().stint, shown.first, shown.second);
@@ -355,6 +357,11 @@ class RunningHead final : private HubView, public StripeHost {
   }
 
   proto::Picture Look(const proto::Look& look) override { return assignment().monitor.Look(look); }
+
+  Result<std::uint64_t> Origin() override {
+    if (const std::uint64_t origin = origin_) return origin;
+    return CannotAnswerYet("it has no ledger");
+  }
 
   Result<Version> Newest() override {
     return Ask([this]() -> Result<Version> {
@@ -519,6 +526,7 @@ class RunningHead final : private HubView, public StripeHost {
   }
 
   const std::unique_ptr<WorkerLinks> links_;
+  std::atomic<std::uint64_t> origin_ = 0;
   Lines lines_;             // Of the last shift.
   bool had_sites_ = false;  // In the last whole shift.
   DrainMark drain_mark_{assignment().options.runtime_dir};

@@ -75,7 +75,7 @@ class FakeHub final : public HubView {
 
   explicit FakeHub(std::uint32_t stripes = 1, TestAuthority issuer = TestAuthority())
       : authority(std::move(issuer)) {
-    std::ofstream(credential_) << *IssueCredential(authority.pem(), {"run", Role::kSite, "north"});
+    OpenAs({"run", Role::kSite, "north"});
     ClusterConfig config{.run = "run", .regions = {{.name = "north"}}};
     config.stripes = stripes;
     for (StripeId stripe = 0; stripe < stripes; ++stripe) {
@@ -98,6 +98,9 @@ class FakeHub final : public HubView {
     std::filesystem::remove(credential_);
   }
 
+  void OpenAs(const Identity& holder) {
+    std::ofstream(credential_) << *IssueCredential(authority.pem(), holder);
+  }
   void Advance(std::uint64_t number) { newest_ = number; }
 
   [[nodiscard]] Version VersionOf(std::uint64_t number) const {
@@ -125,8 +128,15 @@ class FakeHub final : public HubView {
     return Error{ErrorCode::kUnavailable, "it has no peers"};
   }
   Result<Rest> Drain(bool /*drained*/) override { return Rest{}; }
+  Result<std::uint64_t> Origin() override {
+    if (origin == 0) return CannotAnswerYet("it has no ledger");
+    return origin.load();
+  }
   Status Vouch() override { return {}; }
-  Result<bool> Record(const proto::Evaluation& /*evaluation*/) override { return true; }
+  Result<bool> Record(const proto::Evaluation& /*evaluation*/) override {
+    ++reports;
+    return true;
+  }
   Result<proto::Answer::Electorate> Electorate(
       const std::optional<proto::VoterWish>& /*wish*/) override {
     return proto::Answer::Electorate();
@@ -148,6 +158,7 @@ class FakeHub final : public HubView {
     return VersionOf(newest_);
   }
   Result<std::vector<std::string>> Manifests(std::uint64_t first, std::uint32_t most) override {
+    if (!has_old_entries) return CannotAnswerYet("it is fetching old entries");
     std::vector<std::string> manifests;
     for (std::uint64_t index = first; index <= kEntries && manifests.size() < most; ++index) {
       proto::Manifest manifest;
@@ -171,6 +182,9 @@ class FakeHub final : public HubView {
   TestAuthority authority;
   asio::io_context io;
   std::deque<Process> processes;
+  std::atomic<std::uint64_t> origin = 1;
+  std::atomic<int> reports = 0;
+  std::atomic<bool> has_old_entries = true;
   std::atomic<bool> recovered = true;
   std::atomic<bool> stalled = false;
 

@@ -132,6 +132,53 @@ TEST_F(ReaderTest, AReplacedHeadCannotTakeAReaderBack) {
   EXPECT_EQ(reader->Newest()->number, 9);
 }
 
+std::optional<ErrorCode> FailureOf(const auto& result) {
+  return result.ok() ? std::nullopt : std::optional(result.error().code);
+}
+
+TEST_F(ReaderTest, NoCallReachesAnotherRunAtTheSameAddress) {
+  hub_.OpenAs({"run", Role::kReader, "", "judge"});
+  const std::vector<std::function<std::optional<ErrorCode>(Reader&)>> calls{
+      [](Reader& reader) { return FailureOf(reader.Newest()); },
+      [](Reader& reader) { return FailureOf(reader.ReadNewest()); },
+      [](Reader& reader) { return FailureOf(reader.ReadVersion(7)); },
+      [](Reader& reader) { return FailureOf(reader.Entries(5, 1)); },
+      [](Reader& reader) {
+        return FailureOf(reader.Lookup({0, 1, 1}));
+      },
+      [](Reader& reader) { return FailureOf(reader.StatusJson()); },
+      [](Reader& reader) { return FailureOf(reader.Hold(7)); },
+      [](Reader& reader) { return FailureOf(reader.HoldNext(7)); },
+      [](Reader& reader) {
+        return FailureOf(reader.Report(7, {{"loss", 1}}, [] { return true; }));
+      }};
+  for (const auto& first : calls) {
+    const auto reader = Open();
+    ASSERT_EQ(first(*reader), std::nullopt);
+    hub_.origin = 2;
+    hub_.reports = 0;
+    for (const auto& later : calls) EXPECT_EQ(later(*reader), ErrorCode::kRefused);
+    EXPECT_EQ(hub_.reports, 0);
+    hub_.origin = 1;
+    EXPECT_EQ(first(*reader), std::nullopt);
+  }
+}
+
+TEST_F(ReaderTest, AHubThatCannotNameItsRunGivesOnlyItsStatus) {
+  const auto reader = Open();
+  ASSERT_TRUE(reader->Newest().ok());
+  hub_.origin = 0;
+  EXPECT_EQ(FailureOf(reader->Lookup({0, 1, 1})), ErrorCode::kUnavailable);
+  EXPECT_TRUE(reader->StatusJson().ok());
+}
+
+TEST_F(ReaderTest, ReadsAndHoldsNeedNoOldEntries) {
+  hub_.has_old_entries = false;
+  const auto reader = Open();
+  EXPECT_TRUE(reader->ReadNewest().ok());
+  EXPECT_TRUE(reader->Hold(7).ok());
+}
+
 TEST_F(ReaderTest, ReadersPastTheLimitAreTurnedAway) {
   std::vector<std::unique_ptr<Reader>> readers;
   while (readers.size() < ReaderService::kMaxReaders) {

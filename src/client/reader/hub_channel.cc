@@ -65,10 +65,20 @@ Result<Answer> HubChannel::Ask(const proto::Question& question, Answer::KindCase
   return answer;
 }
 
-Status HubChannel::Exchange(const proto::Question& question, Answer& answer) {
+Status HubChannel::Exchange(proto::Question question, Answer& answer) {
+  question.set_origin(origin_);
   Status status = channel_.Write(question);
   if (status.ok()) status = channel_.Read(answer, body_);
   if (!status.ok()) return Lost(status.error());
+  if (origin_ == 0) origin_ = answer.origin();
+  if (answer.origin() != 0 && answer.origin() != origin_) {
+    channel_.Close();
+    // As in HubDialer, only an address that the user gave can refuse for good.
+    return Error{dialer_.book().given(address_) ? ErrorCode::kRefused : ErrorCode::kUnavailable,
+                 fmt::format("the hub at {} now has another run, as after `init --from-backup`. To "
+                             "read that run, start this reader again",
+                             address_)};
+  }
   // A head that is cut off from its other machines can't know that a spare has taken its place.
   if (answer.has_failure() && !answer.failure().lasting() && dialer_.book().size() > 1) {
     channel_.Close();

@@ -11,10 +11,17 @@
 namespace headwater {
 
 // It dials when it has to, at any of its addresses, and follows redirects.
+//
+// It keeps to the run that it meets first, and fails with kRefused at another. A run from a backup
+// may have the old run's addresses and credentials, and numbers its versions from the start again.
 class HubChannel {
  public:
-  HubChannel(const TlsContext& tls, AddressBook addresses, Duration timeout)
-      : channel_(timeout), dialer_(channel_.io(), tls, std::move(addresses), timeout) {}
+  // With another channel's `origin`, it keeps to that one's run.
+  HubChannel(const TlsContext& tls, AddressBook addresses, Duration timeout,
+             std::uint64_t origin = 0)
+      : channel_(timeout),
+        dialer_(channel_.io(), tls, std::move(addresses), timeout),
+        origin_(origin) {}
 
   // Fails once every address has.
   Status Connect();
@@ -30,15 +37,18 @@ class HubChannel {
   Result<AddressBook> FindWayTo(const std::string& machine);
   // Of the connection, or of the last attempt at one.
   [[nodiscard]] const std::string& address() const { return address_; }
+  // As in proto::Answer. Zero until a hub has named its run.
+  [[nodiscard]] std::uint64_t origin() const { return origin_; }
 
  private:
   // Tries the addresses until `attempt` succeeds on one.
   Status Search(const std::function<Status()>& attempt);
-  Status Exchange(const proto::Question& question, proto::Answer& answer);
+  Status Exchange(proto::Question question, proto::Answer& answer);
   [[nodiscard]] Error Lost(const Error& cause) const;
 
   BlockingChannel channel_;
   HubDialer dialer_;
+  std::uint64_t origin_;
   std::string address_;
   Bytes body_;
 };

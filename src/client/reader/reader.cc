@@ -8,7 +8,6 @@
 #include "base/convert.h"
 #include "base/try.h"
 #include "client/reader/public_forms.h"
-#include "client/reader/same_run.h"
 #include "client/reader/striped_read.h"
 #include "client/reader/version_hold.h"
 #include "work/figures.h"
@@ -165,13 +164,11 @@ class HubReader final : public Reader {
   }
 
   Result<std::unique_ptr<HeldVersion>> Hold(std::optional<std::uint64_t> number) override {
-    HW_TRY(same_run_.Check(head_));
     auto held = HoldOnce(number);
     return number ? std::move(held) : UnlessGone(std::move(held));
   }
 
   Result<std::unique_ptr<HeldVersion>> HoldNext(std::uint64_t last) override {
-    HW_TRY(same_run_.Check(head_));
     const Result<Version> newest = Newest();
     HW_TRY(newest);
     if (newest->number <= last) return std::unique_ptr<HeldVersion>();
@@ -198,7 +195,7 @@ class HubReader final : public Reader {
     }
     HW_TRY(CheckFigures(evaluation));
     for (;; std::this_thread::sleep_for(kAskAgain)) {
-      const auto answer = AskToRecord(question);
+      const auto answer = head_.Ask(question, Answer::kRecorded);
       if (answer.ok() && answer->recorded()) return {};
       if (!answer.ok() && answer.error().code != ErrorCode::kUnavailable) return answer.error();
       if (!give_up()) continue;
@@ -220,11 +217,6 @@ class HubReader final : public Reader {
     newest_ = version.number;
     newest_from_ = head_.address();
     return {};
-  }
-
-  Result<Answer> AskToRecord(const Question& question) {
-    HW_TRY(same_run_.Check(head_));
-    return head_.Ask(question, Answer::kRecorded);
   }
 
   Result<Version> AskVersion(const Question& question) {
@@ -330,7 +322,6 @@ class HubReader final : public Reader {
   TlsContext tls_;
   Duration timeout_;
   HubChannel head_;
-  SameRun same_run_;
   std::uint64_t newest_ = 0;
   std::string newest_from_;
 };

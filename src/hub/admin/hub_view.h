@@ -27,13 +27,15 @@ inline Error CannotAnswerYet(const std::string& cause) {
   return {ErrorCode::kUnavailable, "the hub can't answer yet: " + cause};
 }
 
-// Each call may come from any thread, and waits for the hub's own threads. All but Look fail
-// with kUnavailable until the hub has recovered, and while its disk holds it up.
+// Each call may come from any thread, and waits for the hub's own threads. All but Look and Origin
+// fail with kUnavailable until the hub has recovered, and while its disk holds it up.
 class HubView {
  public:
   virtual ~HubView() = default;
 
   virtual proto::Picture Look(const proto::Look& look) = 0;
+  // The low half of Ledger::origin. It never waits, and fails only while the ledger is empty.
+  virtual Result<std::uint64_t> Origin() = 0;
   virtual Result<Version> Newest() = 0;
   // As Ledger::TensorsToExport. Only for a hub that has a version.
   virtual Result<std::vector<TensorSpec>> Tensors() = 0;

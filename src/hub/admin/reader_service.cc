@@ -73,12 +73,24 @@ class Conversation {
     return done.get();
   }
 
-  Status Send(const proto::Answer& answer, ByteView body = {}) {
+  Status Send(proto::Answer answer, ByteView body = {}) {
+    if (hub_ != nullptr) {
+      if (const auto origin = hub_->Origin(); origin.ok()) answer.set_origin(*origin);
+    }
     return Await([&] { return channel_->Write(answer, body); });
   }
 
   Status Send(const Result<proto::Answer>& answer) {
     return Send(answer.ok() ? *answer : FailureOf(answer.error()));
+  }
+
+  // Other stripes give only values, which the reader checks against a digest from the head.
+  Status CheckRun(std::uint64_t expected, bool only_looks) {
+    if (expected == 0 || hub_ == nullptr) return {};
+    const Result<std::uint64_t> origin = hub_->Origin();
+    if (!origin.ok()) return only_looks ? Status() : origin.error();
+    if (*origin == expected) return {};
+    return Error{ErrorCode::kRefused, "the question is for another run"};
   }
 
   Status Reply(const proto::Question& question) {
@@ -88,6 +100,8 @@ class Conversation {
     if (const Status known = channel_->KnowsWhoIsRevoked();
         !known.ok() && !only_looks && !question.has_begin())
       return Send(FailureOf(known.error()));
+    if (const Status same = CheckRun(question.origin(), only_looks); !same.ok())
+      return Send(FailureOf(same.error()));
     if (question.has_pull()) return SendPart(question.pull());
     if (question.has_hold()) return Send(Hold(question.hold()));
     if (hub_ == nullptr) return Send(Redirect());
