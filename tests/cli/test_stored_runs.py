@@ -99,7 +99,7 @@ def records_of(file):
 
 
 def test_format_4_has_a_snapshot_and_a_chapter_with_each_new_kind_of_entry():
-    """All but `legacy`, which only a run from a backup has, and a refusal for a quarantine."""
+    """All but `legacy`, which only a run from a backup has."""
     ledger = records_of(HERE / "stored/format-4/ledger.hw")
     chapter = records_of(HERE / "stored/format-4/chapters/000000.hw")
     assert struct.unpack("<QQ", ledger[-20])[0] == 1024
@@ -112,7 +112,7 @@ def test_format_4_has_a_snapshot_and_a_chapter_with_each_new_kind_of_entry():
     text = subprocess.check_output(command, input=b"".join(chapter.values()), timeout=60)
     words = set(text.decode().replace(":", " ").split())
     assert {"rewind", "milestone", "voters", "evaluations", "link_use"} - words == set()
-    assert {"quarantines", "ORDERED"} - words == set()
+    assert {"quarantines", "ORDERED", "QUARANTINED"} - words == set()
     assert {"data", "whole", "sets", "bars", "leased", "returned", "samples"} - words == set()
 
 

@@ -65,6 +65,15 @@ def train(run, versions, commands=()):
     run.export()  # It waits for the closing version.
 
 
+def have_a_quarantine_refuse_a_delta(run):
+    """The ledger refuses only a delta that is already on its way, so this may take a few tries."""
+    for _ in range(10):
+        train(run, 3, [("quarantine", "--region=south"), ("release", "--region=south")])
+        if "refused_quarantined" in headwater_command("ledger", run.folder, "--json"):
+            return
+    raise AssertionError("no delta was refused")
+
+
 def fill_a_chapter(run):
     """With small entries. All that came before is then in a chapter, and in a snapshot."""
     for command in ("quarantine", "release") * (CHAPTER_ENTRIES // 2):
@@ -87,7 +96,7 @@ def main(name):
             headwater_command("promote", run.folder, "--region=east")
             headwater_command("restore", run.folder, "3", "--rewind")
             headwater_command("data", "skip", run.folder, "--from=4", "--to=4")
-            train(run, 3, [("quarantine", "--region=south"), ("release", "--region=south")])
+            have_a_quarantine_refuse_a_delta(run)
             fill_a_chapter(run)
             train(run, 4)
         kept, other = (run.folder / "data" / region for region in REGIONS)
