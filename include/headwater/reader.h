@@ -127,7 +127,8 @@ class HeldVersion {
 // answered it first. If another run takes over the address, its calls fail with kRefused.
 class Reader {
  public:
-  // `timeout` bounds each silence of the hub, not a whole transfer.
+  // `timeout` bounds each silence of the hub, not a whole transfer. A read also waits that long for
+  // a stripe that is away, and follows it to a spare.
   static Result<std::unique_ptr<Reader>> Open(HubAddress hub, std::chrono::milliseconds timeout);
 
   virtual ~Reader() = default;

@@ -1,13 +1,14 @@
 """`headwater backup` on a run that goes on."""
 
 import shutil
+import signal
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
 from backups import STORED, back_up, digest_of_export, saved_in
 from command import BIN, eventually, objects, output, refusal
-from hubs import Hubs, SharingHubs
+from hubs import Hubs, SharingHubs, SufferingHub
 
 CRAWLING_MBIT_S = 0.01  # A backup then takes over a minute.
 
@@ -99,6 +100,51 @@ def test_a_backup_goes_on_from_where_it_was_when_its_hub_was_killed(hubs, tmp_pa
     hubs.serve_all()
     assert backup.wait(240) == 0, hubs.log("backup")
     assert saved_in(hubs.log("backup"))[0].values == calm.values
+
+
+def begin_crawling_backup(hub, target):
+    """Returns the version, once both stripes have sent some of it."""
+    output("budget", hub.folder, "--region=north", "--mbit-s=0.1")
+    for machine in range(hub.stripes):
+        hub.logs(machine, "has a budget of 0.1 ")
+    options = ("--region=north", "--timeout-s=600")
+    backup = hub.start("backup", BIN / "headwater", "backup", hub.folder, target, *options)
+    eventually(lambda: count_begun_files(backup, target) == 2)
+    [folder] = target.iterdir()
+    return int(folder.name.split("-")[1])
+
+
+def finish_backup(hub, target):
+    """Returns the version. It waits for less than the backup's timeout."""
+    code, said = hub.processes["backup"].wait(120), (hub.root / "backup.log").read_text()
+    assert code == 0, said
+    [saved] = saved_in(said)
+    assert saved.place in output("init", target.parent / "b", "--region=a", "--from-backup", target)
+    return saved.version
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+@pytest.mark.parametrize("stripe", [0, 1])
+def test_a_backup_goes_on_at_a_spare_that_takes_over(tmp_path, stripe, fault):
+    with SufferingHub(tmp_path / "run", stripes=2, spares=1) as hub:
+        hub.train()
+        version = begin_crawling_backup(hub, tmp_path / "backups")
+        hub.signal(stripe, fault)
+        output("budget", hub.folder, "--region=north", "--mbit-s=100")
+        assert finish_backup(hub, tmp_path / "backups") == version
+
+
+def test_a_backup_takes_a_newer_version_if_the_spare_lacks_its_own(tmp_path):
+    with SufferingHub(tmp_path / "run", stripes=2, spares=1) as hub:
+        hub.edit("[hub]\n", "[hub]\ncheckpoint_every = 4\nhistory = 0\n")
+        hub.train(spares=False)
+        version = begin_crawling_backup(hub, tmp_path / "backups")
+        hub.signal(1, signal.SIGKILL)
+        output("budget", hub.folder, "--region=north", "--mbit-s=100")
+        hub.site("lima", hub.regions[-1])
+        hub.advance(hub.regions[-1], 40)
+        hub.serve("north", 2)
+        assert finish_backup(hub, tmp_path / "backups") > version
 
 
 def test_backups_go_on_through_a_restart_and_only_the_newest_are_kept(hubs, tmp_path):

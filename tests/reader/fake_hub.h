@@ -38,7 +38,10 @@ class FakeHub final : public HubView {
     }
     [[nodiscard]] std::vector<std::string> addresses() const override {
       std::vector<std::string> all;
-      for (const Process& process : hub.processes) all.push_back(process.address());
+      for (const Process& process : hub.processes) {
+        const Process* spare = process.spare;
+        all.push_back((spare != nullptr ? *spare : process).address());
+      }
       return all;
     }
     Status ReadValues(const proto::Question::Pull& pull, const Sink& take) override {
@@ -65,6 +68,7 @@ class FakeHub final : public HubView {
     StripeId own;
     const Held held = std::make_shared<int>();
     std::atomic<std::uint64_t> oldest = 0;
+    std::atomic<const Process*> spare = nullptr;  // That has taken its place.
     std::atomic<bool> wrong = false;
     std::function<void(std::uint64_t skip)> on_pull;
     std::function<void()> on_half;
@@ -76,22 +80,20 @@ class FakeHub final : public HubView {
   explicit FakeHub(std::uint32_t stripes = 1, TestAuthority issuer = TestAuthority())
       : authority(std::move(issuer)) {
     OpenAs({"run", Role::kSite, "north"});
-    ClusterConfig config{.run = "run", .regions = {{.name = "north"}}};
-    config.stripes = stripes;
-    for (StripeId stripe = 0; stripe < stripes; ++stripe) {
-      Process& process = processes.emplace_back(*this, stripe, config);
-      process.listener = *Listener::Open(
-          io, authority.Issue(Role::kHub, "north"), "127.0.0.1:0", [&process](const auto& channel) {
-            asio::co_spawn(channel->executor(), Greet(process, channel), asio::detached);
-          });
-    }
+    config_.stripes = stripes;
+    for (StripeId stripe = 0; stripe < stripes; ++stripe)
+      Listen(processes.emplace_back(*this, stripe, config_));
+    for (StripeId stripe = 0; stripe < stripes; ++stripe)
+      Listen(spares.emplace_back(*this, stripe, config_));
     Advance(7);
     thread_ = std::thread([this] { io.run(); });
   }
   ~FakeHub() override {
-    for (Process& process : processes) {
-      process.service.Stop();
-      process.listener.reset();
+    for (auto* group : {&processes, &spares}) {
+      for (Process& process : *group) {
+        process.service.Stop();
+        process.listener.reset();
+      }
     }
     io.stop();
     thread_.join();
@@ -100,6 +102,12 @@ class FakeHub final : public HubView {
 
   void OpenAs(const Identity& holder) {
     std::ofstream(credential_) << *IssueCredential(authority.pem(), holder);
+  }
+  // The old process ends its latest connection, and takes no more.
+  void TakeOver(StripeId stripe) {
+    Process& old = processes[stripe];
+    old.spare = &spares[stripe];
+    asio::post(io, asio::use_future([&] { old.latest.lock()->Close(); })).get();
   }
   void Advance(std::uint64_t number) { newest_ = number; }
 
@@ -182,6 +190,7 @@ class FakeHub final : public HubView {
   TestAuthority authority;
   asio::io_context io;
   std::deque<Process> processes;
+  std::deque<Process> spares;  // One for each stripe.
   std::atomic<std::uint64_t> origin = 1;
   std::atomic<int> reports = 0;
   std::atomic<bool> has_old_entries = true;
@@ -194,9 +203,18 @@ class FakeHub final : public HubView {
     Bytes body;
     const Status read = co_await channel->Read(first, body);
     process.latest = channel;
+    if (process.spare != nullptr) channel->Close();
     if (read.ok() && first.hello().reader()) process.service.Serve(channel);
   }
 
+  void Listen(Process& process) {
+    process.listener = *Listener::Open(
+        io, authority.Issue(Role::kHub, "north"), "127.0.0.1:0", [&process](const auto& channel) {
+          asio::co_spawn(channel->executor(), Greet(process, channel), asio::detached);
+        });
+  }
+
+  ClusterConfig config_{.run = "run", .regions = {{.name = "north"}}};
   const std::string credential_ = testing::TempDir() + "reader-" + std::to_string(RandomNonce());
   std::atomic<std::uint64_t> newest_ = 0;
   std::thread thread_;

@@ -66,13 +66,42 @@ TEST(StripedRead, ACutTransferGoesOnFromWhereItWas) {
   EXPECT_EQ(skipped, hub.layout->StripeValues(1, 2).count / 2);
 }
 
+TEST(StripedRead, GoesOnFromWhereItWasAtASpareThatTakesOver) {
+  for (StripeId stripe = 0; stripe < 2; ++stripe) {
+    FakeHub hub(2);
+    std::atomic<std::uint64_t> skipped = 0;
+    hub.processes[stripe].on_half = [&] { hub.TakeOver(stripe); };
+    hub.spares[stripe].on_pull = [&](std::uint64_t skip) { skipped = skip; };
+    const auto model = hub.Open()->ReadNewest();
+    ASSERT_TRUE(model.ok()) << model.error().message;
+    ExpectOneVersion(hub, *model);
+    EXPECT_EQ(skipped, hub.layout->StripeValues(stripe, 2).count / 2);
+  }
+}
+
+TEST(StripedRead, AHoldMovesToASpareEvenAfterItsReaderIsGone) {
+  for (StripeId stripe = 0; stripe < 2; ++stripe) {
+    FakeHub hub(2);
+    const auto held = hub.Open()->Hold(7);
+    ASSERT_TRUE(held.ok()) << held.error().message;
+    hub.TakeOver(stripe);
+    for (const Instant deadline = Clock::now() + 60s; hub.spares[stripe].held.use_count() == 1;
+         std::this_thread::sleep_for(10ms)) {
+      ASSERT_LT(Clock::now(), deadline);
+    }
+    const auto model = (*held)->Read({});
+    ASSERT_TRUE(model.ok()) << model.error().message;
+    ExpectOneVersion(hub, *model);
+  }
+}
+
 TEST(StripedRead, OneWrongValueOrALostStripeFailsTheWhole) {
   FakeHub hub(3);
   const auto reader = hub.Open();
   hub.processes[2].wrong = true;
   EXPECT_EQ(reader->ReadNewest().error().code, ErrorCode::kCorrupt);
   hub.processes[1].service.Stop();
-  const Error lost = reader->ReadNewest().error();
+  const Error lost = hub.Open(5s)->ReadNewest().error();
   EXPECT_EQ(lost.code, ErrorCode::kUnavailable);
   EXPECT_THAT(lost.message, HasSubstr("stripe 1"));
 }

@@ -16,6 +16,7 @@ namespace headwater {
 namespace {
 
 constexpr Duration kAgainAfterFailure = std::chrono::seconds(30);
+constexpr int kMostVersionsTried = 3;
 // A bucket has no locks, so a backup that is younger than this may be another process's at work.
 constexpr std::chrono::hours kLongestBackup{24};
 
@@ -47,7 +48,26 @@ class Archivist {
   explicit Archivist(const Arguments& arguments)
       : arguments_(arguments), timeout_(FromSeconds(arguments.timeout_s)) {}
 
+  // A spare that takes over may lack the version. If the caller named none, a newer one will do.
   Status BackUp() {
+    for (int tried = 1;; ++tried) {
+      Status status = BackUpOnce();
+      if (status.ok() || status.error().code != ErrorCode::kNotFound || arguments_.version ||
+          tried == kMostVersionsTried) {
+        return status;
+      }
+    }
+  }
+
+  [[nodiscard]] bool has_made_one() const { return newest_.has_value(); }
+
+ private:
+  struct Taken {
+    std::unique_ptr<HeldVersion> version;
+    proto::Manifest start;
+  };
+
+  Status BackUpOnce() {
     // The cluster file and the credential may have been replaced since the last one.
     const auto cluster = ClusterFolder::Load(arguments_.dir, arguments_.credential);
     HW_TRY(cluster);
@@ -60,14 +80,6 @@ class Archivist {
     if (taken->version->version() == newest_) return {};
     return Write(*cluster, *std::move(taken), **shelf);
   }
-
-  [[nodiscard]] bool has_made_one() const { return newest_.has_value(); }
-
- private:
-  struct Taken {
-    std::unique_ptr<HeldVersion> version;
-    proto::Manifest start;
-  };
 
   Result<Taken> Take(const ClusterFolder& cluster, const Source& source) {
     const auto reader = cluster.Connect(source.region, arguments_.timeout_s);

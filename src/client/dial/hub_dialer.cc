@@ -46,6 +46,13 @@ void HubDialer::Found(const std::string& address) {
   book_.Favour(address);
 }
 
+void HubDialer::Abandon(const Error& cause) {
+  ++searches_;
+  outcomes_.clear();
+  for (std::size_t at = 0; at < book_.size(); ++at) outcomes_.push_back({book_.address(at), cause});
+  wake_.cancel();
+}
+
 asio::awaitable<Result<std::shared_ptr<Channel>>> HubDialer::Meet(std::string address,
                                                                   Duration timeout) {
   Result<std::shared_ptr<Channel>> channel = co_await Channel::Dial(tls_, address, timeout);

@@ -29,6 +29,8 @@ class HubDialer {
   asio::awaitable<Outcome> Next();
   // Ends the search. The next one starts with this address.
   void Found(const std::string& address);
+  // Makes every address fail now. Call Found before the next search.
+  void Abandon(const Error& cause);
 
   // Where to dial the machine that the hub calls `machine`: at a given address that leads there, or
   // else at that very address. To find out, it may dial the given ones.
@@ -37,6 +39,7 @@ class HubDialer {
                                                                 Duration timeout);
 
   AddressBook& book() { return book_; }
+  [[nodiscard]] const AddressBook& book() const { return book_; }
 
  private:
   asio::awaitable<void> Dial(std::string address, std::uint64_t search);

@@ -7,6 +7,8 @@
 namespace headwater {
 namespace {
 
+constexpr Duration kReconsiderEvery = std::chrono::seconds(2);
+
 asio::awaitable<Status> Keep(HubDialer& dialer, std::string& address,
                              std::shared_ptr<Channel>& channel) {
   const HubDialer::Outcome dialed = co_await dialer.Next();
@@ -20,7 +22,7 @@ asio::awaitable<Status> Keep(HubDialer& dialer, std::string& address,
 
 Status BlockingChannel::Dial(HubDialer& dialer, std::string& address) {
   Close();
-  return Finish(Keep(dialer, address, channel_));
+  return Finish(Keep(dialer, address, channel_), &dialer);
 }
 
 std::string BlockingChannel::FindWayTo(HubDialer& dialer, const std::string& machine) {
@@ -48,7 +50,18 @@ void BlockingChannel::Close() {
   channel_.reset();
 }
 
-Status BlockingChannel::Finish(asio::awaitable<Status> operation) {
+bool BlockingChannel::RunUntil(const bool& finished, Instant deadline) {
+  for (;;) {
+    const Instant pause = std::min(deadline, Clock::now() + kReconsiderEvery);
+    while (!finished && io_.run_one_until(pause) > 0) {
+    }
+    if (finished || pause == deadline) return true;
+    if (give_up_ && give_up_()) return false;
+    io_.poll();  // The answer may have come meanwhile, and the deadline too.
+  }
+}
+
+Status BlockingChannel::Finish(asio::awaitable<Status> operation, HubDialer* dialer) {
   Status status;
   bool finished = false;
   asio::co_spawn(io_, std::move(operation), [&](const std::exception_ptr& thrown, Status result) {
@@ -59,8 +72,9 @@ Status BlockingChannel::Finish(asio::awaitable<Status> operation) {
   io_.restart();
   // Dials that lost their race may still be under way, so `io_` needn't run out of work.
   for (Duration quiet{}; !finished && quiet < timeout_;) {
-    const Instant deadline = Clock::now() + (timeout_ - quiet);
-    while (!finished && io_.run_one_until(deadline) > 0) {
+    if (!RunUntil(finished, Clock::now() + (timeout_ - quiet))) {
+      if (dialer != nullptr) dialer->Abandon({ErrorCode::kUnavailable, "the dial was given up"});
+      break;
     }
     quiet = channel_ ? SinceDataArrived(channel_->socket().native_handle()) : timeout_;
   }

@@ -1,6 +1,7 @@
 // A Channel for a caller that simply waits.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -22,6 +23,9 @@ class BlockingChannel {
   Status Read(google::protobuf::MessageLite& header, Bytes& body);
   Status Write(const google::protobuf::MessageLite& header);
   void Close();
+  // A call that takes long asks `give_up` now and then. If that is true, the call times out at
+  // once.
+  void GiveUpIf(std::function<bool()> give_up) { give_up_ = std::move(give_up); }
 
   asio::io_context& io() { return io_; }
   [[nodiscard]] bool is_open() const { return channel_ != nullptr; }
@@ -29,9 +33,13 @@ class BlockingChannel {
   [[nodiscard]] bool timed_out() const { return timed_out_; }
 
  private:
-  Status Finish(asio::awaitable<Status> operation);
+  // `dialer` is given if the operation is a dial.
+  Status Finish(asio::awaitable<Status> operation, HubDialer* dialer = nullptr);
+  // Returns false if it gives up.
+  bool RunUntil(const bool& finished, Instant deadline);
 
   Duration timeout_;
+  std::function<bool()> give_up_;
   asio::io_context io_;
   std::shared_ptr<Channel> channel_;
   bool timed_out_ = false;

@@ -32,11 +32,15 @@ class HubChannel {
   // Closes the connection, as the hub has sent `what`.
   Error Broken(std::string_view what);
   void Close() { channel_.Close(); }
+  // As in BlockingChannel.
+  void GiveUpIf(std::function<bool()> give_up) { channel_.GiveUpIf(std::move(give_up)); }
   void Learn(const google::protobuf::RepeatedPtrField<std::string>& addresses);
   // As in HubDialer, for a channel to that machine.
   Result<AddressBook> FindWayTo(const std::string& machine);
   // Of the connection, or of the last attempt at one.
   [[nodiscard]] const std::string& address() const { return address_; }
+  // Those that it was given, and those that it has learnt.
+  [[nodiscard]] const AddressBook& addresses() const { return dialer_.book(); }
   // As in proto::Answer. Zero until a hub has named its run.
   [[nodiscard]] std::uint64_t origin() const { return origin_; }
 

@@ -50,8 +50,7 @@ std::uint64_t NextAfter(std::uint64_t last, const proto::History& history) {
 class HubVersion final : public HeldVersion {
  public:
   struct Source {
-    TlsContext tls;
-    std::vector<AddressBook> stripes;
+    std::shared_ptr<StripeFinder> stripes;
     Duration timeout;
     std::unique_ptr<VersionHold> hold;
   };
@@ -69,7 +68,7 @@ class HubVersion final : public HeldVersion {
   }
 
   [[nodiscard]] StripedRead Stripes() const {
-    return {source_.tls, source_.stripes, source_.timeout + ReplayTime(layout_), source_.timeout};
+    return {source_.stripes, source_.timeout + ReplayTime(layout_), source_.timeout};
   }
 
   [[nodiscard]] Result<Model> Read(const Sink& sink) const override {
@@ -240,7 +239,7 @@ class HubReader final : public Reader {
     if (!layout.ok()) return Broken(layout.error().message);
     auto stripes = StripesOf(*model, *layout);
     HW_TRY(stripes);
-    auto hold = VersionHold::Take(tls_, *stripes, version.number, timeout_);
+    auto hold = VersionHold::Take(*stripes, version.number, timeout_);
     HW_TRY(hold);
     Question question;
     question.mutable_find()->set_version(version.number);
@@ -248,7 +247,7 @@ class HubReader final : public Reader {
     HW_TRY(found);
     return std::unique_ptr<HeldVersion>(std::make_unique<HubVersion>(
         version, FromProto(found->findings().progress()), *std::move(layout),
-        HubVersion::Source{tls_, *std::move(stripes), timeout_, *std::move(hold)}));
+        HubVersion::Source{*std::move(stripes), timeout_, *std::move(hold)}));
   }
 
   Result<Answer::Model> AskModel(std::optional<std::uint64_t> number) {
@@ -276,7 +275,7 @@ class HubReader final : public Reader {
     if (!read) {
       const auto stripes = StripesOf(*answer, *layout);
       HW_TRY(stripes);
-      read.emplace(tls_, *stripes, timeout_ + ReplayTime(*layout));
+      read.emplace(*stripes, timeout_ + ReplayTime(*layout), timeout_);
     }
     const std::vector<bool> wanted = choose(layout->tensors());
     if (wanted.size() != layout->tensors().size()) {
@@ -302,19 +301,13 @@ class HubReader final : public Reader {
     return Error{ErrorCode::kIo, "the model doesn't fit in memory, at 4 bytes a value"};
   }
 
-  Result<std::vector<AddressBook>> StripesOf(const Answer::Model& model, const Layout& layout) {
+  Result<std::shared_ptr<StripeFinder>> StripesOf(const Answer::Model& model,
+                                                  const Layout& layout) {
     const auto count = static_cast<std::uint32_t>(model.stripe_addresses_size());
     if (count == 0 || !layout.FitsStripes(count).ok()) {
       return Broken("a number of stripes that doesn't fit its model");
     }
-    if (count > 1) head_.Learn(model.stripe_addresses());
-    std::vector<AddressBook> stripes;
-    for (const std::string& address : model.stripe_addresses()) {
-      auto book = stripes.empty() ? AddressBook::Parse(head_.address()) : head_.FindWayTo(address);
-      if (!book.ok()) return Broken("a stripe without an address");
-      stripes.push_back(*std::move(book));
-    }
-    return stripes;
+    return StripeFinder::Of(tls_, head_, model, timeout_);
   }
 
   Error Broken(std::string_view what) { return head_.Broken(what); }

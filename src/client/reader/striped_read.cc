@@ -14,10 +14,11 @@ constexpr Duration kAskAgain = std::chrono::milliseconds(100);
 
 }  // namespace
 
-StripedRead::StripedRead(const TlsContext& tls, const std::vector<AddressBook>& stripes,
-                         Duration timeout, Duration patience)
+StripedRead::StripedRead(const std::shared_ptr<StripeFinder>& finder, Duration timeout,
+                         Duration patience)
     : patience_(patience) {
-  for (const AddressBook& address : stripes) channels_.emplace_back(tls, address, timeout);
+  for (StripeId stripe = 0; stripe < finder->stripes(); ++stripe)
+    channels_.emplace_back(finder, stripe, timeout);
 }
 
 Status StripedRead::Pull(std::uint64_t version, ModelBuilder& builder) {
@@ -45,15 +46,16 @@ Status StripedRead::PullPart(StripeId stripe, std::uint64_t version, ModelBuilde
 
 // A transfer that is cut goes on from where it was, for as long as each try gets further.
 Status StripedRead::PullStripe(const proto::Question::Pull& pull, ValueTaker& part) {
+  StripeChannel& channel = channels_[pull.stripe()];
   const std::uint64_t values = part.values_left();
   for (Instant moved_at = Clock::now();;) {
     const std::uint64_t left = part.values_left();
     proto::Question question;
     *question.mutable_pull() = pull;
     question.mutable_pull()->set_skip(values - left);
-    Status status = channels_[pull.stripe()].Pull(question, part);
+    Status status = channel.hub().Pull(question, part);
     if (status.ok() || status.error().code != ErrorCode::kUnavailable) return status;
-    if (part.values_left() < left) {
+    if (part.values_left() < left || channel.Seek()) {
       moved_at = Clock::now();
       continue;
     }

@@ -1,18 +1,17 @@
 // Takes one version of a model straight from a hub's stripes, all at once.
 #pragma once
 
-#include <deque>
+#include <vector>
 
 #include "base/ids.h"
-#include "client/reader/hub_channel.h"
+#include "client/reader/stripe_finder.h"
 
 namespace headwater {
 
 class StripedRead {
  public:
-  // A stripe that is away or busy is asked again for `patience`.
-  StripedRead(const TlsContext& tls, const std::vector<AddressBook>& stripes, Duration timeout,
-              Duration patience = {});
+  // A stripe that is away or busy is asked again for `patience`, and for as long again if it moves.
+  StripedRead(const std::shared_ptr<StripeFinder>& finder, Duration timeout, Duration patience);
 
   // Fails with kNotFound if a stripe no longer holds the version. It may then be called again.
   Status Pull(std::uint64_t version, ModelBuilder& builder);
@@ -25,7 +24,7 @@ class StripedRead {
  private:
   Status PullPart(StripeId stripe, std::uint64_t version, ModelBuilder& builder);
 
-  std::deque<HubChannel> channels_;
+  std::vector<StripeChannel> channels_;
   Duration patience_;
 };
 

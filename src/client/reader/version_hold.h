@@ -1,11 +1,10 @@
 // Keeps a version on a hub's disks while it is read.
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <thread>
 
-#include "client/reader/hub_channel.h"
+#include "client/reader/stripe_finder.h"
 
 namespace headwater {
 
@@ -14,14 +13,12 @@ namespace headwater {
 class VersionHold {
  public:
   // Fails with kNotFound if a stripe no longer has the version.
-  static Result<std::unique_ptr<VersionHold>> Take(const TlsContext& tls,
-                                                   const std::vector<AddressBook>& stripes,
+  static Result<std::unique_ptr<VersionHold>> Take(const std::shared_ptr<StripeFinder>& finder,
                                                    std::uint64_t version, Duration timeout);
 
   ~VersionHold();
 
  private:
-  std::deque<HubChannel> channels_;
   std::vector<std::jthread> renewers_;  // One each, so that a silent stripe holds up no other.
 };
 
