@@ -23,7 +23,7 @@ Status Emulator::Run() {
     Forward(now);
     if (now >= report_at_) Report(now);
 
-    wake_at_ = network_.idle() ? report_at_ : now + kTick;
+    wake_at_ = network_.idle() ? report_at_ : now + network_.tick();
     const timespec timeout{.tv_nsec = std::max(wake_at_ - Clock::now(), Duration{}) /
                                       std::chrono::nanoseconds(1)};
     std::array<pollfd, 3> watched{{{STDIN_FILENO, POLLIN},

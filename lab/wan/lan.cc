@@ -42,7 +42,7 @@ void Lan::Run(const std::stop_token& stop) {
       pollfd readable{ports_.descriptor(), POLLIN};
       ::poll(&readable, 1, kCountPeriod.count());
     } else {
-      std::this_thread::sleep_until(now + kTick);
+      std::this_thread::sleep_until(now + network_.tick());
     }
   }
 }

@@ -1,4 +1,5 @@
 // headwater-wan: a packet-level WAN between network namespaces. See docs/emulator.md.
+#include <malloc.h>
 #include <sched.h>
 
 #include <CLI/CLI.hpp>
@@ -108,6 +109,8 @@ int main(int argc, char** argv) try {
     throw std::invalid_argument("give --machines and --sites one number for each region");
   }
 
+  // Otherwise each burst of packets takes its pages from the kernel again.
+  ::mallopt(M_TRIM_THRESHOLD, 64 << 20);  // NOLINT(concurrency-mt-unsafe)
   std::signal(SIGTERM, [](int /*signal*/) { std::_Exit(EXIT_SUCCESS); });
   return headwater::wan::Serve(options);
 } catch (const std::exception& error) {

@@ -22,6 +22,11 @@ Network::Network(std::size_t regions, std::size_t mtu, std::uint64_t seed)
 void Network::SetRoundTrip(RegionId a, RegionId b, Duration round_trip) {
   regions_.at(a).delay_to.at(b) = round_trip / 2;
   regions_.at(b).delay_to.at(a) = round_trip / 2;
+  const auto is_far = [](const Region& region) {  // From all but itself.
+    return std::ranges::count_if(region.delay_to,
+                                 [](Duration way) { return way < kLongestTick; }) <= 1;
+  };
+  tick_ = std::ranges::all_of(regions_, is_far) ? kLongestTick : kShortestTick;
 }
 
 void Network::Send(Packet packet, Instant sent_at) {

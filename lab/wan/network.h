@@ -49,6 +49,8 @@ struct Counters {
 class Network {
  public:
   static constexpr Duration kQueueTime = std::chrono::milliseconds(100);
+  static constexpr Duration kShortestTick = std::chrono::microseconds(500);
+  static constexpr Duration kLongestTick = std::chrono::milliseconds(2);
   static constexpr std::size_t kQueuePacketsMin = 20;
   static constexpr std::size_t kBytesInFlightMax = std::size_t{1} << 30;
 
@@ -65,6 +67,9 @@ class Network {
   std::vector<Packet> Advance(Instant now);
   std::vector<Counters> TakeCounters();
 
+  // Waking on a tick costs far less than waking for each packet, and delays one by a tick at most.
+  // It is longer where all paths are long.
+  [[nodiscard]] Duration tick() const { return tick_; }
   [[nodiscard]] bool idle() const { return events_.empty(); }
   [[nodiscard]] std::size_t regions() const { return regions_.size(); }
 
@@ -91,6 +96,7 @@ class Network {
   std::mt19937_64 random_;
   std::vector<Region> regions_;
   Cuts cuts_;
+  Duration tick_ = kShortestTick;
   std::multimap<Instant, Event> events_;  // Equal times keep their order.
   std::size_t bytes_in_flight_ = 0;
 };

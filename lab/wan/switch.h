@@ -14,9 +14,6 @@
 
 namespace headwater::wan {
 
-// Waking on a tick costs far less than waking for each packet, and delays one by a tick at most.
-inline constexpr Duration kTick = std::chrono::microseconds(500);
-
 class Switch {
  public:
   // A WAN's packets are as they would be on a wire, and couriers write them. A LAN carries far more

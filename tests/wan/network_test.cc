@@ -39,6 +39,16 @@ TEST_F(NetworkTest, APacketTakesBothWiresAndHalfTheRoundTrip) {
   EXPECT_TRUE(network_.idle());
 }
 
+TEST_F(NetworkTest, TheTickIsLongOnlyWhileEveryPathIsLonger) {
+  network_.SetRoundTrip(0, 1, 5ms);
+  network_.SetRoundTrip(0, 2, 80ms);
+  EXPECT_EQ(network_.tick(), 500us);
+  network_.SetRoundTrip(1, 2, 4ms);
+  EXPECT_EQ(network_.tick(), 2ms);
+  network_.SetRoundTrip(0, 2, 3ms);
+  EXPECT_EQ(network_.tick(), 500us);
+}
+
 TEST_F(NetworkTest, HostsBehindOneLinkDoNotUseIt) {
   SetLinks({.mbit_s = 10});
   Send(0, 0, {}, 1000);
