@@ -33,6 +33,7 @@ void DeclareRule(CLI::App& app, RuleSettings& rule) {
   app.add_option("--white", rule.panel.white, "The size of its whitened form");
   app.add_option("--agreed", rule.panel.agreed, "Less this many times the size of the mean");
   app.add_option("--panel-rows", rule.panel_rows)->check(CLI::Range(2, 65'536));
+  app.add_option("--stripes", rule.stripes, "Their ends cut panels")->check(CLI::Range(1, 64));
 }
 
 void Declare(CLI::App& app, StudySettings& settings) {

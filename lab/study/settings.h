@@ -26,6 +26,7 @@ struct RuleSettings {
   OuterTuning outer;
   PanelRule panel;  // As in a hub, it is off with an outer_rate or an outer_momentum.
   std::uint64_t panel_rows = kPanelRows;
+  std::uint32_t stripes = 1;  // No panel spans two.
   bool whitens = true;
   // One hub after another loses its codecs' rests, this many versions apart. Zero for never.
   std::uint64_t drop_every = 0;

@@ -42,8 +42,7 @@ class Study {
     UpdateRule rule(settings_.rule, initial_, RegionShares(), settings_.threads);
     std::vector<Floats> published(settings_.sites.size(), initial_);
     std::vector<Floats> steps = published;
-    const std::vector<Panel> panels = PanelsOf(*Layout::Of(architecture_.tensors()),
-                                               {0, initial_.size()}, settings_.rule.panel_rows);
+    const std::vector<Panel> panels = Panels();
     for (int now = settings_.round_steps; now <= settings_.steps; now += settings_.round_steps) {
       ForEachSite([&](Site& site) { TrainRound(now, published[site.data.part], site); });
       ParallelFor(settings_.threads, steps.size() * panels.size(), [&](std::size_t index) {
@@ -99,6 +98,18 @@ class Study {
   };
 
   [[nodiscard]] bool lossy() const { return settings_.lan_bits != kLossless.bits; }
+
+  [[nodiscard]] std::vector<Panel> Panels() const {
+    const Layout layout = *Layout::Of(architecture_.tensors());
+    const std::uint32_t stripes = std::min(settings_.rule.stripes, layout.shards());
+    std::vector<Panel> panels;
+    for (StripeId stripe = 0; stripe < stripes; ++stripe) {
+      std::ranges::copy(
+          PanelsOf(layout, layout.StripeValues(stripe, stripes), settings_.rule.panel_rows),
+          std::back_inserter(panels));
+    }
+    return panels;
+  }
 
   static void LeaveCodingError(int bits, std::span<float> values) {
     Encode(LanCodec({static_cast<double>(bits)}, false), values);
