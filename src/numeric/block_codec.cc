@@ -232,6 +232,7 @@ struct Blocks {
   // A step takes long to find, so those of several blocks are found side by side.
   template <bool kAtRandom>
   static void Encode(std::span<float> values, std::uint8_t* block) {
+    Upcoming upcoming = Upcoming::Take();
     std::array<float, 16> steps{};
     std::array<float, 16> largest{};
     while (!values.empty()) {
@@ -244,6 +245,7 @@ struct Blocks {
       for (std::size_t index = 0; index < blocks; ++index) {
         const float step = steps[index];
         StoreStep(step, block);
+        upcoming.Fetch<kBlockValues>();
         if (HWY_LIKELY(!std::isnan(step))) {
           EncodeBlock<kAtRandom>(values.data(), step, largest[index], block + kStepBytes);
         } else {
@@ -334,10 +336,12 @@ struct Blocks {
   }
 
   static void Add(const std::uint8_t* block, float weight, std::span<float> sum) {
+    Upcoming upcoming = Upcoming::Take();
     for (std::size_t at = 0; at < sum.size(); at += kBlockValues, block += kBytes) {
       const float step = LoadStep(block);
       float* to = &sum[at];
       Prefetch(to + kPrefetchValues, kBlockValues * sizeof(float));
+      upcoming.Fetch<kBlockValues>();
       Levels levels;
       Unpack(block + kStepBytes, levels);
 #pragma GCC unroll 16

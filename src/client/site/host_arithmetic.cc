@@ -8,6 +8,7 @@
 #include "base/runs.h"
 #include "numeric/dead_zone.h"
 #include "numeric/kernels.h"
+#include "numeric/prefetch.h"
 #include "numeric/tiles.h"
 
 namespace headwater {
@@ -74,9 +75,12 @@ void HostArithmetic::Seal(const Changes& known, bool hurry, CodedVector& update)
   const std::shared_ptr<const CodedVector> difference = std::exchange(waiting_, nullptr);
   ForEach(update.runs(), hurry, [&](std::size_t index) {
     const Range range = update.range(index);
+    const bool is_here = range.first >= tensors_.here().first;
+    if (is_here) Upcoming::Name(tensors_.InPlace(range));
     if (difference) difference->Apply(index, range.Of(model_));
-    if (range.first < tensors_.here().first) return;
-    const TileScratch work(range.count);
+    if (!is_here) return;
+    const TileScratch work(range.count, TileScratch::kUnset);
+    tensors_.ZeroOthers(range, *work);
     if (update.holds_buffers(index)) {
       tensors_.Read(range, *work);
       return EncodeRun(index, *work, update);
@@ -85,6 +89,7 @@ void HostArithmetic::Seal(const Changes& known, bool hurry, CodedVector& update)
     tensors_.AddShares(range, growth_, *work);
     AddChanges(known, index, *work);
     if (!known.models.empty()) tensors_.ZeroOthers(range, *work);
+    if (index + 1 < update.runs()) Upcoming::Name(update.range(index + 1).Of(model_));
     EncodeRun(index, *work, update);
   });
 }
