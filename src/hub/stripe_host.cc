@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/thread_name.h"
 #include "base/try.h"
 #include "global/head/bulk_message.h"
 #include "hub/copies/borrower.h"
@@ -176,6 +177,7 @@ void StripeHost::Run() {
   ticked_at_ = Clock::now();
   Tick();
   control_thread_ = std::thread([this] {
+    NameThisThread("control");
     try {
       control_.run();
     } catch (const WriteAbandoned&) {

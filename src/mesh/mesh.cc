@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/thread_name.h"
 #include "mesh/sessions.h"
 
 namespace headwater {
@@ -56,7 +57,10 @@ class SocketMesh final : public Mesh {
         [this] { return sessions_.AdmitHandshake(); });
     if (!listener.ok()) return listener.error();
     listener_ = *std::move(listener);
-    thread_ = std::thread([this] { io_.run(); });
+    thread_ = std::thread([this] {
+      NameThisThread("mesh");
+      io_.run();
+    });
     return {};
   }
 

@@ -6,6 +6,7 @@
 
 #include "base/digest.h"
 #include "mesh/standing.h"
+#include "net/sending.h"
 
 namespace headwater {
 namespace {
@@ -27,6 +28,8 @@ constexpr double kKeepAliveShare = 0.005;
 constexpr double kKeepAliveBytes = 135;
 // Credit already granted, and each socket's tuning, don't suit a budget that changes by more.
 constexpr double kMostBudgetChange = 4;
+// A nap that would end just before a poll lasts until then, which saves a wake-up.
+constexpr int kNapsOverSlack = 8;
 // Sessions are numbered from a random start, so that feedback to an earlier boot is ignored.
 constexpr std::uint32_t kSessionStarts = 1 << 20;
 
@@ -126,7 +129,9 @@ void Sessions::Handle(const std::function<void()>& event) {
   event();
   traffic_.Pump();
   outputs_.on_link(traffic_.link());
-  WakeBy(traffic_.waiting() ? std::min(poll_at_, now_ + traffic_.nap()) : poll_at_);
+  const Instant rested = now_ + traffic_.nap();
+  WakeBy(traffic_.waiting() && rested + traffic_.nap() / kNapsOverSlack < poll_at_ ? rested
+                                                                                   : poll_at_);
 }
 
 void Sessions::WakeBy(Instant at) {
@@ -326,7 +331,7 @@ void Sessions::OnDialled(RegionId peer, MachineId machine, const Result<Greeted>
     state.out_boot = answer.boot();
     rivals_.OnOutbound(peer, {machine, answer.rank()});
     traffic_.OpenOutbound(peer, state.out_session,
-                          MinRoundTrip(greeted->channel->socket().native_handle()));
+                          SendingOf(greeted->channel->socket().native_handle()).least_round_trip);
     spdlog::info("has a direct path to the hub of '{}'", state.name);
   } else if (answer.boot() != state.out_boot) {
     // Another machine's late answer may be that of a process that has lost the stripe.

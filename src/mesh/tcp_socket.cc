@@ -53,8 +53,6 @@ bool TuneForWan(int socket, std::uint64_t unsent_bytes) {
   return ::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kBbr.data(), kBbr.size()) == 0;
 }
 
-Duration MinRoundTrip(int socket) { return std::chrono::microseconds(Info(socket).tcpi_min_rtt); }
-
 WireUse& WireUse::operator+=(const WireUse& other) {
   header_bytes_out += other.header_bytes_out;
   header_bytes_in += other.header_bytes_in;

@@ -31,8 +31,6 @@ struct WireUse {
 // that, and makes closing it discard them. Returns whether the kernel agreed to BBR.
 bool TuneForWan(int socket, std::uint64_t unsent_bytes);
 
-Duration MinRoundTrip(int socket);
-
 class WireMeter {
  public:
   explicit WireMeter(bool ipv6);

@@ -65,6 +65,9 @@ class Channel {
   virtual asio::awaitable<Status> ReadBody(Bytes& body) = 0;
   virtual asio::awaitable<Status> Write(const google::protobuf::MessageLite& header,
                                         ByteView body) = 0;
+  // The next Write may leave its last bytes to the one after it, which must then follow at once.
+  // Small frames share a packet that way.
+  virtual void MoreFollows() = 0;
   virtual void Close() = 0;
   // Lowers or restores the limits on frames that have yet to arrive, also for a Read under way.
   virtual void LimitFrames(std::size_t header_bytes, std::size_t body_bytes) = 0;

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/awake_clock.h"
+#include "base/ticks.h"
 #include "net/channel.h"
 #include "net/coroutines.h"
 
@@ -136,6 +137,7 @@ class FrameLoop : public std::enable_shared_from_this<FrameLoop<In, Out>> {
         continue;
       }
       const Frame& frame = queue_.front();
+      if (queue_.size() > 1) channel_->MoreFollows();
       written_ = co_await channel_->Write(frame.header, frame.body);
       if (!written_.ok() || closed_) break;
       co_await OnWritten(frame);
@@ -147,9 +149,7 @@ class FrameLoop : public std::enable_shared_from_this<FrameLoop<In, Out>> {
 
   asio::awaitable<void> Tick(std::shared_ptr<FrameLoop> /*self*/) {
     while (!closed_) {
-      // At multiples of the period, so that one wake-up serves all of a thread's connections.
-      if (const Instant now = Clock::now(); period_)
-        ticker_.expires_at(now + *period_ - now.time_since_epoch() % *period_);
+      if (period_) ticker_.expires_at(NextTick(*period_));
       co_await Wait(ticker_);
       if (!closed_) OnTick();
     }

@@ -20,6 +20,9 @@ constexpr std::size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr std::size_t kYieldBytes = std::size_t{1} << 20;
 // A site's header that is larger than this comes out of its Listener's quota.
 constexpr std::size_t kFreeHeaderBytes = std::size_t{16} << 10;
+// A reader that lacks so much of a frame sleeps until that has come, and not only its next packet.
+constexpr std::size_t kLeastLongWaitBytes = 2 * kRecordBytes;
+constexpr std::size_t kMostWaitBytes = 16 * kRecordBytes;
 constexpr Duration kQuotaRetry = std::chrono::milliseconds(10);
 
 struct Prefix {
@@ -67,6 +70,17 @@ bool IsCertificateFailure(int reason) {
                                 SSL_R_TLSV1_ALERT_DECRYPT_ERROR,
                                 SSL_R_TLSV1_ALERT_UNKNOWN_CA};
   return std::ranges::find(kReasons, reason) != kReasons.end();
+}
+
+// The socket polls as readable once it holds this much. Older kernels would wait for ever for more
+// than the socket's window takes.
+void WakeAt(asio::ip::tcp::socket& socket, std::size_t bytes) {
+  std::error_code ignored;  // A closed socket fails its next read.
+  asio::socket_base::receive_buffer_size buffer;
+  if (bytes > 1) socket.get_option(buffer, ignored);
+  const int most = std::max(1, buffer.value() / 4);
+  socket.set_option(
+      asio::socket_base::receive_low_watermark(std::min(static_cast<int>(bytes), most)), ignored);
 }
 
 // Keeps a rare large header from pinning its memory.
@@ -175,7 +189,11 @@ asio::awaitable<Status> TlsChannel::Receive(std::span<std::byte> into) {
     }
     if (const Status progress = Diagnose(0); !progress.ok()) co_return Fail(progress.error());
     bytes_since_yield_ = 0;
+    // OpenSSL may hold most of a record already.
+    const bool is_long = into.size() > kLeastLongWaitBytes;
+    if (is_long) WakeAt(socket_, std::min(into.size() - kRecordBytes, kMostWaitBytes));
     co_await Wait(asio::socket_base::wait_read);
+    if (is_long) WakeAt(socket_, 1);
   }
   co_return failure_ ? Status(*failure_) : Status();
 }
@@ -248,6 +266,7 @@ asio::awaitable<Status> TlsChannel::Write(const google::protobuf::MessageLite& h
       if (ciphertext_.size() >= kBatchBytes) std::ignore = co_await Flush();
     }
   }
+  if (std::exchange(more_follows_, false) && !failure_) co_return Status();
   Status status = co_await Flush();
   writing_ = false;
   // A hub has many connections, and few of them write at any moment.

@@ -44,6 +44,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   asio::awaitable<Status> ReadBody(Bytes& body) override;
   asio::awaitable<Status> Write(const google::protobuf::MessageLite& header,
                                 ByteView body) override;
+  void MoreFollows() override { more_follows_ = true; }
   void Close() override;
   void LimitFrames(std::size_t header_bytes, std::size_t body_bytes) override;
   // Closes the channel. Returns the first cause that it was closed for.
@@ -127,6 +128,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   std::optional<Error> failure_;
   bool established_ = false;
   bool writing_ = false;
+  bool more_follows_ = false;
   Bytes header_in_;
   Bytes header_out_;
   std::size_t body_bytes_ = 0;  // Of the frame whose header was read last.

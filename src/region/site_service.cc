@@ -1,8 +1,6 @@
 // Gives a Region its sockets, its clock and its stripes.
 #include "region/site_service.h"
 
-#include <pthread.h>
-
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
@@ -12,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/digest.h"
+#include "base/thread_name.h"
 #include "region/head/region.h"
 #include "region/idle_cores.h"
 #include "region/stripe_service.h"
@@ -190,7 +189,7 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
   }
 
   void KeepTime() {
-    ::pthread_setname_np(::pthread_self(), "region-head");
+    NameThisThread("region-head");
     std::unique_lock lock(mutex_);
     IdleCores cores;
     Instant measure_at;

@@ -105,6 +105,21 @@ TEST_F(ChannelTest, CarriesFramesOfEverySize) {
   }
 }
 
+TEST_F(ChannelTest, FramesThatShareAWriteComeWholeAndInOrder) {
+  const auto channel = *Dial(site_);
+  const std::vector<Bytes> bodies{Bytes(3, std::byte{1}), {}, Bytes(20'000, std::byte{2})};
+  BytesValue header;
+  for (const Bytes& body : bodies) {
+    if (&body != &bodies.back()) channel->MoreFollows();
+    ASSERT_TRUE(AwaitOn(io_, channel->Write(header, body)).ok());
+  }
+  for (const Bytes& body : bodies) {
+    Bytes back;
+    ASSERT_TRUE(AwaitOn(io_, channel->Read(header, back)).ok());
+    EXPECT_TRUE(back == body);
+  }
+}
+
 TEST_F(ChannelTest, RefusesAnotherAuthority) {
   const auto channel = Dial(TestAuthority().Issue(Role::kSite, "oslo"));
   ASSERT_FALSE(channel.ok());

@@ -95,6 +95,18 @@ class ScriptedSite {
     Send(message, body);
   }
 
+  // The start of a chunk. After a pause, in which the hub reads that, a few bytes follow.
+  void BreakOffInsideAChunk() {
+    proto::FromSite message;
+    message.mutable_chunk();
+    channel_->MoreFollows();
+    Send(message, Bytes(250'000, std::byte{0}));
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    constexpr std::array<char, 3> kStartOfRecord{23, 3, 3};
+    std::error_code ignored;
+    channel_->socket().send(asio::buffer(kStartOfRecord), 0, ignored);
+  }
+
   // This stripe's part of a vector.
   void SendAll(float value) {
     for (const Range& run : RunsOf(layout_, {values_})) {

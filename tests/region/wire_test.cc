@@ -102,6 +102,17 @@ TEST(Wire, ASilentSiteIsRemoved) {
   EXPECT_EQ(hub.StatusOf("site").reason, "it fell silent");
 }
 
+TEST(Wire, ASiteThatFallsSilentInsideAChunkIsRemovedForThat) {
+  TestHub hub(32, 4s);
+  hub.Begin(0);
+  ScriptedSite site(hub);
+  site.Greet("site", 1);
+  ASSERT_FALSE(site.Offer(1).skip());
+  site.BreakOffInsideAChunk();
+  EXPECT_TRUE(site.IsClosed());
+  EXPECT_EQ(hub.StatusOf("site").reason, "it fell silent");
+}
+
 TEST(Wire, AHubThatHasNoThreadFreeToReadRemovesOnlyTheSiteThatSendsNothing) {
   TestHub hub(32, 4s);
   hub.Begin(0);

@@ -24,6 +24,9 @@ class CodedVector {
   [[nodiscard]] bool lossless() const { return codec_.bits == kLossless.bits; }
   [[nodiscard]] std::size_t runs() const { return runs_.size(); }
   [[nodiscard]] std::size_t bytes() const { return bytes_.size(); }
+  [[nodiscard]] std::size_t BytesOf(const Range& runs) const {
+    return offsets_[runs.end()] - offsets_[runs.first];
+  }
   [[nodiscard]] ByteView run(std::size_t index) const;
   [[nodiscard]] bool holds_buffers(std::size_t index) const {
     return runs_[index].first >= parameter_values_;

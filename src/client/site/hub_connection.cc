@@ -9,6 +9,7 @@
 #include "base/try.h"
 #include "net/arrivals.h"
 #include "net/frame_loop.h"
+#include "net/sending.h"
 
 namespace headwater {
 namespace {
@@ -52,9 +53,27 @@ class HubConnection::Lane final : public FrameLoop<proto::ToSite, proto::FromSit
   }
 
   void Send(const std::shared_ptr<Upload>& upload) {
-    uploads_.push_back({upload, upload->vector->RunsIn(hub_->handler_.parts().values[part_])});
+    const CodedVector& codes = *upload->vector;
+    const Range runs = codes.RunsIn(hub_->handler_.parts().values[part_]);
+    // The control connection's messages must not wait, and would count as a part of its upload.
+    if (part_ != 0) {
+      LimitSending(socket(), hub_->pacer_.RateFor(codes.BytesOf(runs), codes.bytes()));
+      busy_before_ = SendingOf(socket()).busy;
+    }
+    uploads_.push_back({upload, runs});
     Wake();
     Bound();
+  }
+
+  // Whether its part of the last upload is still on its way. Otherwise that has now been timed.
+  bool StillUploads() {
+    if (!busy_before_) return false;
+    const Sending sending = SendingOf(socket());
+    if (!uploads_.empty() || !sending.done) return true;
+    const Duration took = sending.busy - *busy_before_ - sending.least_round_trip;
+    hub_->upload_took_ = std::max(hub_->upload_took_, took);
+    busy_before_.reset();
+    return false;
   }
 
  private:
@@ -62,6 +81,10 @@ class HubConnection::Lane final : public FrameLoop<proto::ToSite, proto::FromSit
     std::shared_ptr<Upload> upload;
     Range runs_left;
   };
+
+  [[nodiscard]] int socket() const {
+    return descriptor_ < 0 ? -1 : channel().socket().native_handle();
+  }
 
   Duration quiet_for() {
     return closed() ? silent_for() : std::min(silent_for(), SinceDataArrived(descriptor_));
@@ -108,7 +131,8 @@ class HubConnection::Lane final : public FrameLoop<proto::ToSite, proto::FromSit
       hub_->End({ErrorCode::kUnavailable, "the hub has gone silent"});
     } else if (std::min(awake() - idle_at_, quiet_for()) > kStallSilences * hub_->silence_) {
       Close({ErrorCode::kUnavailable, "its part of a model has stalled"});
-    } else if (part_ == 0 ? queued() <= 1 : queued() == 0 && silent_for() > hub_->silence_ / 4) {
+    } else if (part_ == 0 ? queued() <= 1
+                          : !StillUploads() && queued() == 0 && silent_for() > hub_->silence_ / 4) {
       proto::FromSite frame;
       *frame.mutable_heartbeat() = part_ == 0 ? hub_->handler_.Heartbeat() : proto::Heartbeat();
       Send(std::move(frame));
@@ -121,7 +145,8 @@ class HubConnection::Lane final : public FrameLoop<proto::ToSite, proto::FromSit
   const std::size_t part_;
   std::deque<UploadPart> uploads_;
   int descriptor_ = -1;
-  Duration idle_at_{};  // When it last owed no part of a model.
+  std::optional<Duration> busy_before_;  // As in Sending, until the last upload has been timed.
+  Duration idle_at_{};                   // When it last owed no part of a model.
 };
 
 HubConnection::HubConnection(HubDialer& dialer, std::shared_ptr<Channel> control, Handler& handler)
@@ -154,6 +179,10 @@ void HubConnection::Send(proto::FromSite frame) {
 }
 
 void HubConnection::SendChunks(std::shared_ptr<const CodedVector> vector) {
+  if (std::ranges::none_of(lanes_, &Lane::StillUploads))
+    pacer_.OnUploaded(upload_bytes_, upload_took_);
+  upload_took_ = {};
+  upload_bytes_ = vector->bytes();
   const auto upload = std::make_shared<Upload>(Upload{std::move(vector)});
   // A lane may end them all.
   for (const std::shared_ptr<Lane>& lane : std::vector(lanes_)) lane->Send(upload);

@@ -9,6 +9,7 @@
 
 #include "client/dial/hub_dialer.h"
 #include "client/site/coded_vector.h"
+#include "client/site/upload_pacer.h"
 #include "client/site/weights.h"
 #include "net/channel.h"
 #include "proto/site.pb.h"
@@ -68,6 +69,10 @@ class HubConnection : public std::enable_shared_from_this<HubConnection> {
   std::size_t undialed_ = 0;  // Of the lanes.
   bool answered_ = false;
   std::optional<Error> ended_;
+  UploadPacer pacer_;
+  // Of the last upload.
+  std::uint64_t upload_bytes_ = 0;
+  Duration upload_took_{};
 };
 
 }  // namespace headwater

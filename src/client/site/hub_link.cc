@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "base/thread_name.h"
 #include "client/site/exit.h"
 #include "net/coroutines.h"
 
@@ -45,6 +46,7 @@ void HubLink::Start() {
   asio::co_spawn(io_, DialForEver(), Rethrow);
   asio::co_spawn(io_, ProbeWhileAdrift(), Rethrow);
   thread_ = std::thread([this] {
+    NameThisThread("hub-link");
     // Signals belong to the program's own threads.
     sigset_t all;
     ::sigfillset(&all);

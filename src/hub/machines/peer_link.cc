@@ -121,7 +121,7 @@ Status PeerLink::OnFrame(const proto::PeerPiece& header, Bytes& piece) {
 void PeerLink::OnTick() {
   if (const Duration patience = patience_; silent_for() > patience) {
     End({ErrorCode::kUnavailable, fmt::format("it was silent for {} s", ToSeconds(patience))});
-  } else if (queued() == 0 && !refused_ && Clock::now() - sent_at_ >= HeartbeatOf(silence_)) {
+  } else if (queued() == 0 && !refused_ && Clock::now() - sent_at_ >= heartbeat_.load()) {
     Send({});
   }
 }

@@ -23,8 +23,9 @@ class PeerLink : public FrameLoop<proto::PeerPiece, proto::PeerPiece> {
   // Called on the link's thread, so it must not wait. A failure ends the link.
   using Receiver = std::function<Status(proto::PeerFrame frame)>;
 
-  // A link that has sent nothing for this long sends an empty frame.
-  static constexpr Duration HeartbeatOf(Duration silence) { return silence / 10; }
+  // A link that has sent nothing for this long sends an empty frame, if the other side bears
+  // `silence`.
+  static constexpr Duration HeartbeatOf(Duration silence) { return silence / 5; }
   // Past this many bytes that wait in either direction, the link ends.
   static constexpr std::uint64_t kMaxQueuedBytes = std::uint64_t{256} << 20;
 
@@ -37,6 +38,8 @@ class PeerLink : public FrameLoop<proto::PeerPiece, proto::PeerPiece> {
 
   // From now on, or from the end of its dial, it bears this much silence.
   void Bear(Duration silence) { patience_ = silence; }
+  // The other side bears this much.
+  void BeatFor(Duration silence) { heartbeat_ = HeartbeatOf(silence); }
   void Send(const proto::PeerFrame& frame);
   // Frames wait while there is no receiver. When this returns, the one before is not running. A
   // receiver may not call it.
@@ -75,6 +78,7 @@ class PeerLink : public FrameLoop<proto::PeerPiece, proto::PeerPiece> {
   const TlsContext tls_;
   const Duration silence_;
   std::atomic<Duration> patience_ = silence_;
+  std::atomic<Duration> heartbeat_ = HeartbeatOf(silence_);
 
   // Only for the link's thread.
   std::string arriving_;  // The pieces of a frame so far.

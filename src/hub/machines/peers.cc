@@ -7,6 +7,8 @@
 
 #include "agreement/quorum.h"
 #include "base/digest.h"
+#include "base/thread_name.h"
+#include "base/ticks.h"
 #include "base/try.h"
 #include "hub/life/crew.h"
 
@@ -19,6 +21,8 @@ using Frame = proto::PeerFrame;
 constexpr Duration kTick = 50ms;
 constexpr Duration kRedial = 100ms;
 constexpr Duration kLongestSilence = 5s;
+// Nothing is decided by it. It only frees the link of a follower that has gone.
+constexpr Duration kFollowersSilence = 30s;
 constexpr Duration kConflictLasts = 2s;
 constexpr std::size_t kMaxStrangers = std::size_t{2} * (kMaxStripes + kMaxSpares);
 
@@ -172,7 +176,10 @@ Result<std::unique_ptr<Peers>> Peers::Start(const ClusterConfig& config,
   HW_TRY(listener);
   own.listener_ = *std::move(listener);
   own.Tick();
-  own.thread_ = std::thread([&own] { own.io_.run(); });
+  own.thread_ = std::thread([&own] {
+    NameThisThread("machines");
+    own.io_.run();
+  });
   return peers;
 }
 
@@ -201,7 +208,7 @@ void Peers::Tick() {
     loans->remove_if([](const LoanRequest& loan) { return loan.link->ended().has_value(); });
   Announce();
 
-  ticker_.expires_after(kTick);
+  ticker_.expires_at(NextTick(kTick));
   ticker_.async_wait([this](const asio::error_code& /*error*/) {
     {
       const std::scoped_lock lock(mutex_);
@@ -223,8 +230,9 @@ void Peers::HearStrangers() {
 
 void Peers::Follow(MachineId machine, Followed& followed) {
   if (!followed.link) {
-    if (Clock::now() >= followed.dial_at) followed.link = Dial(machine);
-    return;
+    if (Clock::now() < followed.dial_at) return;
+    followed.link = Dial(machine);
+    return followed.link->BeatFor(kFollowersSilence);
   }
   while (const std::optional<Frame> frame = followed.link->Next()) {
     if (!frame->has_stance() || frame->stance().claim().stripe() >= config_.stripes) {
@@ -298,6 +306,7 @@ void Peers::Greet(const std::shared_ptr<PeerLink>& link, const Frame::Hello& hel
     return;
   }
   if (!hello.has_link()) {
+    link->Bear(kFollowersSilence);
     link->Receive([](const Frame& /*frame*/) {
       return Error{ErrorCode::kInvalid, "a follower has nothing to say"};
     });
@@ -309,6 +318,7 @@ void Peers::Greet(const std::shared_ptr<PeerLink>& link, const Frame::Hello& hel
   if (!placement_.TakesOrders(hello.from(), hello.link().stripe())) return link->End(Dropped());
   DropOffer();
   link->Bear(Crew::kLinkSilence);
+  link->BeatFor(kLongestSilence);
   offer_ = {hello.from(), link, UnderHead(config_, hello)};
 }
 
@@ -334,7 +344,7 @@ void Peers::DropOffer() {
 void Peers::Announce() {
   const Stance stance = placement_.stance();
   if (std::exchange(announced_, stance) == stance && Clock::now() < announce_at_) return;
-  announce_at_ = Clock::now() + PeerLink::HeartbeatOf(silence_) - kTick;
+  announce_at_ = Clock::now() + PeerLink::HeartbeatOf(silence_) - kTick / 2;
   for (const auto& [machine, link] : followers_) link->Send(FrameOf(stance, own_start_, files_));
 }
 
@@ -357,6 +367,7 @@ std::shared_ptr<PeerLink> Peers::LinkTo(MachineId worker, StripeId stripe) {
   const std::scoped_lock lock(mutex_);
   std::shared_ptr<PeerLink> link = Dial(worker, std::move(hello));
   link->Bear(Crew::kLinkSilence);
+  link->BeatFor(kLongestSilence);
   return link;
 }
 

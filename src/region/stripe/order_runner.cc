@@ -124,10 +124,10 @@ Status OrderRunner::Stream(const proto::RegionOrder::Stream& order) {
     if (found == ranks_.end()) continue;
     Rank& rank = found->second;
     // On the control connection, the head has sent the header.
-    if (stripe_ != 0) rank.connection->Send(message);
-    rank.connection->Stream({{model->second, rank.Runs()}, [this, connection, unsent] {
-                               sent_.OnSent(connection, --*unsent == 0);
-                             }});
+    rank.connection->Stream(
+        {{model->second, rank.Runs()},
+         [this, connection, unsent] { sent_.OnSent(connection, --*unsent == 0); },
+         stripe_ == 0 ? std::nullopt : std::optional(message)});
   }
   return {};
 }

@@ -1,6 +1,6 @@
 #include "region/stripe/site_connection.h"
 
-#include <sys/ioctl.h>
+#include <poll.h>
 
 #include <algorithm>
 #include <utility>
@@ -40,8 +40,9 @@ SiteConnection::SiteConnection(ConnectionId id, Channel& channel, Duration silen
 }
 
 bool SiteConnection::has_unread() const {
-  int bytes = 0;
-  return (::ioctl(descriptor_, FIONREAD, &bytes) == 0 && bytes > 0) ||
+  // Not the bytes that it holds, since the start of a chunk stays there until its end has come.
+  pollfd readable{descriptor_, POLLIN};
+  return (::poll(&readable, 1, 0) > 0 && (readable.revents & POLLIN) != 0) ||
          SinceDataArrived(descriptor_) < silence_ / 2;  // A chunk is still on its way in.
 }
 
@@ -68,7 +69,13 @@ void SiteConnection::Stay() {
 }
 
 void SiteConnection::Stream(Outgoing outgoing) {
-  Post([this, outgoing = std::move(outgoing)]() mutable { outgoing_ = std::move(outgoing); });
+  Post([this, outgoing = std::move(outgoing)]() mutable {
+    if (outgoing.header) {
+      Queue({*std::exchange(outgoing.header, std::nullopt)});
+      QueueChunk(outgoing);
+    }
+    outgoing_ = std::move(outgoing);
+  });
 }
 
 void SiteConnection::Expect(Incoming incoming) {

@@ -34,6 +34,7 @@ class SiteConnection : public FrameLoop<proto::FromSite, proto::ToSite> {
   struct Outgoing {
     Delivery delivery;
     std::function<void()> on_sent;
+    std::optional<proto::ToSite> header;  // It goes in one packet with the first chunk.
   };
   struct Incoming {
     Upload upload;

@@ -1,11 +1,11 @@
 #include "region/stripe/site_port.h"
 
-#include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include <utility>
 
 #include "base/parallel.h"
+#include "base/thread_name.h"
 #include "base/try.h"
 
 namespace headwater::regional {
@@ -40,7 +40,7 @@ void SitePort::Grow(std::size_t threads) {
   const std::scoped_lock lock(threads_mutex_);
   while (threads_.size() < threads && threads_.size() < Cores() && !io_.stopped()) {
     threads_.emplace_back([this] {
-      ::pthread_setname_np(::pthread_self(), "site-port");
+      NameThisThread("site-port");
       io_.run();
     });
   }
