@@ -81,7 +81,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 |---|---|
 | [regional-rounds](regional-rounds.md) | When sites are called, and when a round closes |
 | [stripes](stripes.md) | Where to cut a hub into machines |
-| [cost-of-stripes](cost-of-stripes.md) | Why 12 stripes on shared links take longer, and a trial of paced uploads |
+| [cost-of-stripes](cost-of-stripes.md) | Paced uploads and fewer wake-ups, and why 12 stripes on shared links still take longer |
 | [pace-of-stripes](pace-of-stripes.md) | Why 12 stripes made versions slower, and the thinnest budget |
 | [regional-stripes](regional-stripes.md) | Rounds on several stripes |
 | [restriping](restriping.md) | Changing the number of stripes |

@@ -1,8 +1,5 @@
 # What twelve stripes on shared links cost
 
-**The changes on this page are not in 0.3.0.** They change the timing of every connection, and had not been through the whole test suite.
-Commit d2bad40c has them, and the page describes that commit.
-
 ## The problem
 
 The main job's form `lan` took about 1.35 times as long as `plain`, and the goal is 1.05. Sites were only 0.77 to 0.92 busy, so we took the gap for CPU.
@@ -81,3 +78,16 @@ CPU time varied by a tenth between runs, so the counts are the surer figures.
 
 Stripes still add 4 cores: 1.6 on the links between machines, 1.1 in the mesh, 0.6 on the control threads, and the rest in sockets and polls.
 `plain` needs 93 s [in virtual time](echo.md), so its goal of 92 s needs a change to the rule. The bad day and a large stripe's CPU were not timed again.
+
+## What the changes cost under faults
+
+These costs are calculated from the code, and were not timed.
+
+**Fewer stances leave less slack.** With the default `takeover_s` of 2, a machine tells its stance every 0.4 s in place of 0.15 s.
+So a pause of 1.6 s can now lead to a takeover, where 1.85 s was needed. A stance can go stale after a pause of 0.6 s in place of 0.85 s. A dead machine is noticed no later.
+
+**A link that widens is followed over several uploads.** Each upload may take 0.8 of the quickest time so far, whatever the model's size.
+A link that becomes ten times as wide is full again at the eleventh upload. The time lost is under four of the slow uploads.
+A link that narrows keeps the old limit, so its uploads behave as if unpaced. Paced uploads have not run at 13B values.
+
+**The emulator's longer tick only adds delay,** of up to 2 ms each way. Queues and drops still go by the kernel's timestamps.
