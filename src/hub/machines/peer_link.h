@@ -25,7 +25,7 @@ class PeerLink : public FrameLoop<proto::PeerPiece, proto::PeerPiece> {
 
   // A link that has sent nothing for this long sends an empty frame, if the other side bears
   // `silence`.
-  static constexpr Duration HeartbeatOf(Duration silence) { return silence / 5; }
+  static constexpr Duration HeartbeatOf(Duration silence) { return silence / 10; }
   // Past this many bytes that wait in either direction, the link ends.
   static constexpr std::uint64_t kMaxQueuedBytes = std::uint64_t{256} << 20;
 

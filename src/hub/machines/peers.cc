@@ -344,7 +344,8 @@ void Peers::DropOffer() {
 void Peers::Announce() {
   const Stance stance = placement_.stance();
   if (std::exchange(announced_, stance) == stance && Clock::now() < announce_at_) return;
-  announce_at_ = Clock::now() + PeerLink::HeartbeatOf(silence_) - kTick / 2;
+  // A tick before the link would send an empty frame, however late this tick was.
+  announce_at_ = Clock::now() + PeerLink::HeartbeatOf(silence_) - kTick * 3 / 2;
   for (const auto& [machine, link] : followers_) link->Send(FrameOf(stance, own_start_, files_));
 }
 
