@@ -39,6 +39,18 @@ class Relay {
 
   // While so, what the target sends is lost.
   void Mute(bool muted) { muted_ = muted; }
+  // It pauses for this long, too, after each kPieceBytes that go to the target. Later connections
+  // get a small buffer, so that the caller's kernel feels that as it would a thin link.
+  void SlowUploads(Duration pause) {
+    asio::post(io_, [this, pause] {
+      upload_pause_ = pause;
+      acceptor_.set_option(asio::socket_base::receive_buffer_size(8 * kPieceBytes));
+    });
+  }
+  // It reads nothing from callers while uploaded() is at least this.
+  void StallAt(std::size_t bytes) { stall_at_ = bytes; }
+  void Resume() { StallAt(SIZE_MAX); }
+  [[nodiscard]] bool stalled() const { return uploaded_ >= stall_at_; }
   // The bytes that have gone to the target.
   [[nodiscard]] std::size_t uploaded() const { return uploaded_; }
 
@@ -52,7 +64,8 @@ class Relay {
       const Socket caller = std::make_shared<Socket::element_type>(io_);
       const Socket callee = std::make_shared<Socket::element_type>(io_);
       co_await acceptor_.async_accept(*caller, asio::use_awaitable);
-      callee->connect(target_);
+      asio::error_code refused;
+      if (callee->connect(target_, refused)) continue;
       sockets_.push_back(caller);
       sockets_.push_back(callee);
       asio::co_spawn(io_, Move(caller, callee, /*is_up=*/true, nullptr), asio::detached);
@@ -66,6 +79,7 @@ class Relay {
     asio::error_code error;
     auto token = asio::redirect_error(asio::use_awaitable, error);
     while (!error) {
+      while (is_up && stalled()) co_await Wait(timer, std::chrono::milliseconds(2));
       std::string bytes(kPieceBytes, '\0');
       const std::size_t size = co_await from->async_read_some(asio::buffer(bytes), token);
       if (error) break;
@@ -74,7 +88,7 @@ class Relay {
       if (tamper) std::exchange(tamper, nullptr)(bytes);
       co_await asio::async_write(*to, asio::buffer(bytes), token);
       if (is_up) uploaded_ += size;
-      co_await Wait(timer, pause_);
+      co_await Wait(timer, is_up ? pause_ + upload_pause_ : pause_);
     }
     to->close(error);
   }
@@ -82,12 +96,14 @@ class Relay {
   asio::io_context io_;
   asio::ip::tcp::endpoint target_;
   Duration pause_;
+  Duration upload_pause_{};
   asio::ip::tcp::acceptor acceptor_{io_, {kHost, 0}};
   std::uint16_t port_ = acceptor_.local_endpoint().port();
   std::vector<Socket> sockets_;
   Tamper tamper_;
   std::atomic<bool> muted_ = false;
   std::atomic<std::size_t> uploaded_ = 0;
+  std::atomic<std::size_t> stall_at_ = SIZE_MAX;
   std::thread thread_;
 };
 

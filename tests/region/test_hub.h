@@ -101,7 +101,8 @@ class TestHub {
       };
       StripeService& service =
           stripes_.emplace_back(config_, 0, StripeService::Options{stripe, send, wake, on_reader});
-      ASSERT_TRUE(service.Listen(tls, addresses_[stripe]).ok());
+      const std::string machine = addresses_[stripe].ends_with(":0") ? "" : addresses_[stripe];
+      ASSERT_TRUE(service.Listen(tls, addresses_[stripe], machine).ok());
       addresses_[stripe] = "127.0.0.1:" + std::to_string(service.port());
       if (stripe != 0) service.Serve();
     }
