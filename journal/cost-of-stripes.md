@@ -19,6 +19,7 @@ The host was short of cores during seeds 82 and 83, and a little during the firs
 
 So `lan` takes 0.82 and 0.87 of its earlier time, in two pairs. On another day the earlier code had taken 159, 137 and 142 s, so only runs that take turns can be compared.
 A part of the gain is a cheaper emulator, which no user has. `plain` didn't move.
+Those runs also had fewer stances, which [we then took back](#what-the-changes-cost-under-faults).
 
 ## Where the remaining 1.32 goes
 
@@ -58,7 +59,7 @@ CPU time varied by a tenth between runs, so the counts are the surer figures.
 
 | Change | Gain by itself, for one region |
 |---|---|
-| Machines tell their stance 5 times in the silence limit, in place of 13. A follower hardly beats | That thread goes from 0.26 to 0.13 cores, and hubs' packets from 6,100 to 4,300 a second |
+| A follower hardly beats. In this trial, machines also told their stance 5 times in the silence limit, in place of 13 | With both, that thread goes from 0.26 to 0.13 cores, and hubs' packets from 6,100 to 4,300 a second |
 | A reader sleeps until the rest of its chunk has come | The sockets' threads run 2,100 times a second in place of 2,600 |
 | Queued frames share a write, and a model's header goes with its first chunk | About 200 packets a second fewer |
 | The emulator ticks every 2 ms where all paths are longer | A LAN wakes 510 times a second in place of 1,750. The whole WAN goes from 0.29 to 0.16 cores |
@@ -83,11 +84,37 @@ Stripes still add 4 cores: 1.6 on the links between machines, 1.1 in the mesh, 0
 
 These costs are calculated from the code, and were not timed.
 
-**Fewer stances leave less slack.** With the default `takeover_s` of 2, a machine tells its stance every 0.4 s in place of 0.15 s.
-So a pause of 1.6 s can now lead to a takeover, where 1.85 s was needed. A stance can go stale after a pause of 0.6 s in place of 0.85 s. A dead machine is noticed no later.
+**Fewer stances left less slack, so we took them back.** With the default `takeover_s` of 2, a machine told its stance every 0.4 s in place of 0.15 s.
+A pause of 1.6 s could then lead to a takeover, where 1.85 s is needed. A stance could go stale after a pause of 0.6 s in place of 0.85 s.
+The saving was under 0.13 cores a region, which matters only where one machine runs the whole cluster. A follower still hardly beats, since its silence decides nothing.
 
 **A link that widens is followed over several uploads.** Each upload may take 0.8 of the quickest time so far, whatever the model's size.
 A link that becomes ten times as wide is full again at the eleventh upload. The time lost is under four of the slow uploads.
 A link that narrows keeps the old limit, so its uploads behave as if unpaced. Paced uploads have not run at 13B values.
 
 **The emulator's longer tick only adds delay,** of up to 2 ms each way. Queues and drops still go by the kernel's timestamps.
+
+## Faults in the middle of a paced upload
+
+The pace is a limit on each data connection, which the kernel keeps. No upload waits for another, and the pacer has no permit that a fault could strand.
+Each stay at a hub begins with no limit, so a site that returns, or gives a model back to a new hub, sends at full speed.
+
+The changes first had tests of only the pacer's arithmetic. An upload on loopback takes under 0.08 s and is never paced, and the simulator has no sockets.
+`tests/region/paced_uploads_test.cc` puts a thin relay before each stripe. It waits until the kernel shows a limit, and stops one stripe's part halfway.
+
+| Then | What the test requires |
+|---|---|
+| The part goes on after a while | Another site's rounds go on meanwhile. The site stays joined, and each step counts once |
+| The part never goes on | The site is removed, joins again, and each step counts once |
+| The data connection breaks | Each step counts once, and the new connections are paced |
+| The site falls silent | The site is removed for its silence, and returns with its work |
+| The site dies | No stripe has any of the torn update |
+| The hub's stripes die | The site uploads to their successors, which all get the same sum |
+| The link widens, with no stall | The limit goes |
+
+For real processes, we ran `headwater-lab chaos --seed 73105-73110 --stripes 4` with `--set lan.mbit_s=6 --set lan.rtt_ms=5 --set lan.mtu=1500`.
+In six samples, `ss -ti` showed a limit at 71 to 100% of the sites. All six seeds kept their promises. Neither they nor the tests found a bug in the pacing.
+
+**A broken data connection still ends the site's whole stay.** Dialling only that connection again is no small change.
+The stripe would have to keep the rank's place, and both sides would have to agree where a half-sent update and a half-sent model go on.
+Today's way needs none of that and loses no step. But every rank dials all its connections again, and one that misses over six rounds may need a whole model.
