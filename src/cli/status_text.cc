@@ -127,8 +127,9 @@ std::string Table(const proto::Picture& picture, const Diagnosis& found) {
 std::string SiteLines(const std::string& region, proto::HubSummary hub, bool all) {
   if (!all) KeepTroubledSites(hub, Survey::kTroubledSites);
   std::int64_t unlisted = 0;
-  for (const auto state : {SiteSummary::REFUSED, SiteSummary::HUNG, SiteSummary::SLOW,
-                           SiteSummary::REMOVED, SiteSummary::JOINING, SiteSummary::QUARANTINED}) {
+  for (const auto state :
+       {SiteSummary::REFUSED, SiteSummary::HUNG, SiteSummary::SLOW, SiteSummary::REMOVED,
+        SiteSummary::JOINING, SiteSummary::QUARANTINED, SiteSummary::WAITING}) {
     unlisted += hub.site_counts(state);
   }
   std::string text;

@@ -235,6 +235,12 @@ Result<Progress> Ledger::ProgressAt(VersionNumber version) const {
   return progress;
 }
 
+proto::RunHealth Ledger::health() const {
+  proto::RunHealth health = state_.health.Report(*tip().kept);
+  for (const RegionId region : quarantines().Regions()) health.add_quarantined_regions(region);
+  return health;
+}
+
 RegionStanding Ledger::standing(RegionId region) const {
   const auto found = tip().standings.find(region);
   return found == tip().standings.end() ? RegionStanding{} : found->second;

@@ -98,7 +98,7 @@ class Ledger {
   // The run's progress at that version, which fails as Read does, and at the newest.
   [[nodiscard]] Result<Progress> ProgressAt(VersionNumber version) const;
   [[nodiscard]] Progress progress() const { return state_.progress; }
-  [[nodiscard]] proto::RunHealth health() const { return state_.health.Report(*tip().kept); }
+  [[nodiscard]] proto::RunHealth health() const;
   [[nodiscard]] const Evaluations& evaluations() const { return state_.health.evaluations(); }
   [[nodiscard]] std::vector<Throughput> ClaimsBeside(RegionId region) const {
     return state_.health.ClaimsBeside(region);

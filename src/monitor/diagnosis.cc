@@ -185,6 +185,14 @@ void ExplainState(const Picture& picture, Diagnosis& found) {
   const bool all_heard = NamesWhere(picture, std::not_fn(&Region::has_hub)).empty();
   // Sites may be training in a region that didn't answer.
   if (found.working_sites == 0 && (all_heard || overdue || found.period_s == 0)) {
+    const std::string waiting = NamesWhere(picture, [](const Region& region) {
+      return region.has_hub() && region.hub().site_counts(proto::SiteSummary::WAITING) > 0;
+    });
+    if (!waiting.empty()) {
+      return Conclude(found, "idle", fmt::format("Sites in {} wait for samples.", waiting),
+                      "Look for a hung site, or a region that is drained, quarantined or out of "
+                      "reach. It may hold the last samples of the pass.");
+    }
     return Conclude(found, "idle", "No site is training.",
                     "Start sites. If they run, see why they were removed, refused or quarantined.");
   }

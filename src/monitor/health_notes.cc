@@ -115,6 +115,14 @@ std::vector<Note> HealthNotes(const proto::Picture& picture) {
       notes.push_back({NameOf(picture, region.id()), Describe(site, region)});
     }
   }
+  for (const std::uint32_t region : health.quarantined_regions()) {
+    if (std::cmp_less(region, picture.regions_size()) &&
+        picture.regions(static_cast<int>(region)).removed())
+      continue;
+    notes.push_back(
+        {NameOf(picture, region),
+         "it is quarantined, so its work doesn't count; `headwater release` ends that"});
+  }
   if (health.milestones_are_full()) {
     notes.push_back({"",
                      "`keep_every_tokens` has pinned as many versions as it may, and pins no "

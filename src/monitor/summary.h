@@ -12,8 +12,8 @@
 namespace headwater {
 
 // By proto::SiteSummary::State.
-inline constexpr std::array<std::string_view, 7> kSiteStates{
-    "refused", "slow", "removed", "joining", "training", "hung", "quarantined"};
+inline constexpr std::array<std::string_view, 8> kSiteStates{
+    "refused", "slow", "removed", "joining", "training", "hung", "quarantined", "waiting"};
 using SiteCounts = std::array<std::uint32_t, kSiteStates.size()>;
 
 SiteCounts CountSites(const RegionStatus& region);

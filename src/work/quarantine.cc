@@ -53,6 +53,15 @@ bool Quarantines::Fits(const Quarantine& entry, std::size_t added) const {
   return states_.size() + added < kMostQuarantines / (entry.state() == Quarantine::BROKEN ? 2 : 1);
 }
 
+std::vector<RegionId> Quarantines::Regions() const {
+  std::vector<RegionId> regions;
+  for (const auto& [member, state] : states_) {
+    if (member.second.empty() && state == proto::Quarantine::ORDERED)
+      regions.push_back(member.first);
+  }
+  return regions;
+}
+
 proto::QuarantineList Quarantines::List() const {
   proto::QuarantineList list;
   list.set_changed_at(changed_at_);

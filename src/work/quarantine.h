@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/fields.h"
 #include "base/ids.h"
@@ -38,6 +39,8 @@ class Quarantines {
   // Whether there is room for it, after `added` others.
   [[nodiscard]] bool Fits(const proto::Quarantine& entry, std::size_t added = 0) const;
   [[nodiscard]] proto::QuarantineList List() const;
+  // Those that are in quarantine as a whole.
+  [[nodiscard]] std::vector<RegionId> Regions() const;
   [[nodiscard]] std::uint64_t changed_at() const { return changed_at_; }
 
  private:

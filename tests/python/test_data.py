@@ -7,7 +7,7 @@ from itertools import islice
 
 import numpy as np
 import pytest
-from command import objects
+from command import eventually, objects, output
 from headwater import Data, HeadwaterError, Site
 from local_run import step_until
 from tally import Tally
@@ -151,3 +151,24 @@ def test_bad_requests_name_their_cause(run):
     assert len([*batches]) == 2
     with pytest.raises(HeadwaterError, match="no step has followed"):
         batches.remain()
+
+
+def test_status_tells_a_site_that_waits_for_the_last_samples_from_one_that_hangs(plain_run):
+    def states():
+        [hub] = objects("status", plain_run.folder, "--region=north")
+        return {site["name"]: site["state"] for site in hub["sites"]}
+
+    data = Data("rows", 200)
+    stuck, eager = (Tally(plain_run, 200, name=name) for name in ("stuck", "eager"))
+    batches = iter(stuck.site.batches(data, 4))
+    stuck.train(islice(batches, 5))
+    kept = next(batches)
+    with ThreadPoolExecutor(1) as pool:
+        rest = pool.submit(lambda: eager.train(eager.site.batches(data, 4)))
+        try:
+            eventually(lambda: {*states().values()} <= {"hung", "waiting"})
+            assert states() == {"stuck": "hung", "eager": "waiting"}
+            assert "wait for samples" in output("status", plain_run.folder)
+        finally:
+            stuck.train(itertools.chain([kept], batches))
+        assert sorted(rest.result() + stuck.trained) == [*range(200)]

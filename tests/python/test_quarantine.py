@@ -6,7 +6,7 @@ from itertools import islice
 import headwater
 import numpy as np
 import pytest
-from command import objects, output, refusal
+from command import eventually, objects, output, refusal
 from local_run import PATIENCE_S, step_until
 from tally import Tally
 
@@ -99,6 +99,21 @@ def test_other_sites_train_the_samples_of_a_member_in_quarantine(plain_run, regi
     pool.submit(train_both).result(2 * PATIENCE_S)
     assert run.exported()["counts"].min() > 0
     assert sum(row["applied_tokens"] for row in objects("members", run.folder)) == 600
+
+
+def test_status_shows_the_quarantine_of_a_region_without_sites(run):
+    def is_shown():
+        return "south: it is quarantined" in output("status", run.folder)
+
+    marker = Marker(run, 0)
+    until(marker, "applied")
+    marker.site.leave(PATIENCE_S)
+    assert not is_shown()
+    output("quarantine", run.folder, "--region=south")
+    eventually(is_shown)
+    assert "north: it is quarantined" not in output("status", run.folder)
+    output("release", run.folder, "--region=south")
+    eventually(lambda: not is_shown())
 
 
 def test_a_bad_call_changes_nothing(run):

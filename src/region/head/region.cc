@@ -214,7 +214,7 @@ void Region::OnAdopted(const std::shared_ptr<const Layout>& layout, const Versio
 }
 
 RegionStatus Region::status() const {
-  RegionStatus status = log_.Report(roster_, rounds_, mail_.books());
+  RegionStatus status = log_.Report(roster_, rounds_, subleases_, mail_.books());
   meter_.Describe(status.sites);
   ward_.Describe(status.sites);
   status.round = feed_.round();

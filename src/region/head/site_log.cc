@@ -28,8 +28,12 @@ bool AddTo(std::vector<SiteReceipt>& receipts, const UpdateOutcome& outcome) {
   return begins;
 }
 
-void DescribePresent(const SiteEntry& site, const Rounds& rounds, SiteStatus& status) {
-  if (rounds.hung(site.id)) {
+void DescribePresent(const SiteEntry& site, const Rounds& rounds, const Subleases& subleases,
+                     SiteStatus& status) {
+  if (rounds.hung(site.id) && subleases.Waits(site)) {
+    status.state = "waiting";
+    status.reason = "its training loop asks for samples, and the hub has none for it";
+  } else if (rounds.hung(site.id)) {
     status.state = "hung";
     status.reason = "its process answers, but its training loop has stopped making steps";
   } else if (rounds.seated(site.id)) {
@@ -112,12 +116,13 @@ std::vector<SiteReceipt> SiteLog::Receipts(const std::string& name) const {
   return site == sites_.end() ? std::vector<SiteReceipt>() : site->second.receipts;
 }
 
-RegionStatus SiteLog::Report(const Roster& roster, const Rounds& rounds, const Books& books) const {
+RegionStatus SiteLog::Report(const Roster& roster, const Rounds& rounds, const Subleases& subleases,
+                             const Books& books) const {
   RegionStatus report = totals_;
   for (const auto& [name, known] : sites_) {
     SiteStatus& status = report.sites.emplace_back(known.status);
     if (const std::optional<SiteId> id = roster.Named(name)) {
-      DescribePresent(roster.sites().at(*id), rounds, status);
+      DescribePresent(roster.sites().at(*id), rounds, subleases, status);
     }
     if (known.note_lasts > 0) status.reason += (status.reason.empty() ? "" : "; ") + known.note;
     const Account account = books.AccountOf(name);

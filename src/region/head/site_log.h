@@ -9,6 +9,7 @@
 
 #include "region/head/roster.h"
 #include "region/head/rounds.h"
+#include "region/head/subleases.h"
 #include "region/site_service.h"
 
 namespace headwater::regional {
@@ -24,7 +25,7 @@ class SiteLog {
 
   // All but the round.
   [[nodiscard]] RegionStatus Report(const Roster& roster, const Rounds& rounds,
-                                    const Books& books) const;
+                                    const Subleases& subleases, const Books& books) const;
   [[nodiscard]] std::vector<SiteReceipt> Receipts(const std::string& name) const;
 
  private:

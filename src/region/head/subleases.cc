@@ -124,6 +124,25 @@ void Subleases::Advance(bool granted, Instant time) {
   demand_ = parties.empty() ? nullptr : std::make_shared<proto::DataDemand>(std::move(demand));
 }
 
+bool Subleases::Waits(const SiteEntry& site) const {
+  bool waits = false;
+  for (const auto& [number, rank] : site.ranks) {
+    const auto holder = holders_.find(rank.hello.session);
+    if (holder == holders_.end() || holder->second.holdings.empty()) continue;
+    bool asks = false;
+    bool has_samples = false;
+    for (const auto& [key, holding] : holder->second.holdings) {
+      if (now() - holding.asked_at > silence_) continue;
+      asks = true;
+      has_samples |= !holding.claim.unused().empty();
+      waits |= holding.hungry_since.has_value();
+    }
+    if (!asks) return false;
+    waits |= !has_samples;
+  }
+  return waits;
+}
+
 void Subleases::NoteAbsences() {
   for (auto& [session, holder] : holders_) {
     if (roster_.places().contains(holder.connection)) continue;

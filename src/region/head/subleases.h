@@ -40,6 +40,8 @@ class Subleases {
   void Advance(bool granted, Instant time);
 
   [[nodiscard]] const std::shared_ptr<const proto::DataDemand>& demand() const { return demand_; }
+  // Whether the site's loops all ask for batches, and one of them can't have any.
+  [[nodiscard]] bool Waits(const SiteEntry& site) const;
 
  private:
   // Work that has been refused several times in a row.
