@@ -152,7 +152,8 @@ void AddVerify(CommandLine& line) {
   command.Add("DATA_DIR", &arguments.disks, "The disks of one hub's machines, only read")
       .Required();
   command.Add("--json", &arguments.json, "One object");
-  command.Add("--export", &arguments.out, "Save the newest version that these disks rebuild");
+  command.Add("--export", &arguments.out,
+              "Save the newest version that these disks rebuild and have seen chosen");
   command.Add("--dtype", &arguments.dtype, "As for `export`").ShowAs("fp32|bf16|fp16");
   command
       .Add("--frozen-from", &arguments.frozen_from,
