@@ -10,6 +10,10 @@ namespace {
 using google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
 
+// Protobuf makes this on first use, under a guard that TSan can't see. So it is made before any
+// thread starts.
+[[maybe_unused]] const auto& kNoFields = google::protobuf::UnknownFieldSet::default_instance();
+
 // Names what this build lacks of the message itself, and adds the messages in it to `inner`.
 std::string UnknownIn(const Message& message, std::vector<const Message*>& inner) {
   const google::protobuf::Reflection& values = *message.GetReflection();
