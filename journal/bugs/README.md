@@ -233,6 +233,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Renewing a striped hub's credential restarted it](renewal-restarts-hub.md)
 - [Fetching kept versions put a thin hub behind again and again](repairs-put-a-thin-hub-behind.md)
 - [Repeating a `restore` let go of the version that undid it](repeated-restore-loses-undo.md)
+- [The count of repeats differed from their list](repeats-differ-from-their-list.md)
 - [A buffer that the loop replaced was sent stale, or crashed the step](replaced-buffer-is-not-followed.md)
 - [A replaced head that was cut off began a new shift from its old version](replaced-head-begins-a-shift.md)
 - [A site whose optimizer had replaced its masters sent only zeros](replaced-masters.md)

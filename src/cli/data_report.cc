@@ -105,6 +105,12 @@ Json SamplesAt(const data::SetPositions& set, const data::Spans& places) {
   return lists;
 }
 
+std::string ListText(const Json& list) {
+  std::string text = list.at("indices").dump();
+  if (!list.at("barred").empty()) text += ", and barred by now: " + list.at("barred").dump();
+  return text;
+}
+
 std::string RowText(const Json& row) {
   std::string text =
       fmt::format("version {}, delta {}, set {}: {} samples", row.at("version").dump(),
@@ -112,12 +118,10 @@ std::string RowText(const Json& row) {
   if (row.at("repeats") > 0) text += fmt::format(" and {} repeats", row.at("repeats").dump());
   if (const double kept = row.at("kept"); kept < 1)
     text += fmt::format(", which count for {:.2f}", kept);
-  for (const Json& list : row.value("samples", Json::array())) {
-    text += fmt::format("\n  pass {}: {}", list.at("pass").dump(), list.at("indices").dump());
-    if (!list.at("barred").empty()) text += ", and barred by now: " + list.at("barred").dump();
-  }
+  for (const Json& list : row.value("samples", Json::array()))
+    text += fmt::format("\n  pass {}: {}", list.at("pass").dump(), ListText(list));
   for (const Json& list : row.value("repeated", Json::array()))
-    text += "\n  repeats: " + list.at("indices").dump();
+    text += "\n  repeats: " + ListText(list);
   return text;
 }
 

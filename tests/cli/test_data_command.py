@@ -1,11 +1,14 @@
 """`headwater data` and `headwater data skip`."""
 
+import json
 import re
 from itertools import islice
 
 import pytest
 from command import call, objects, output, refusal
 from headwater import Data
+from headwater.samplers import Batches
+from headwater.supply import Supply
 from local_run import LocalRun
 from tally import Tally
 
@@ -80,3 +83,32 @@ def test_samples_are_barred_by_index_and_mistakes_are_named(run):
     assert objects("data", run.folder, "--set=0")[0]["barred_samples"] == [[7, 7], [50, 149]]
     rest, _ = train(run, name=name)
     assert sorted(rest) == sorted({*range(200)} - {7, *range(50, 150), *first})
+
+
+def test_the_count_of_repeats_is_that_of_their_list(run):
+    def pad(passes):
+        """Trains a pass whose last batch has 1 sample and 3 repeats. Returns the version."""
+        tally = Tally(run, 200)
+        supply = Supply(tally.site, Data("rows", 9, passes=passes), 4, least=4)
+        tally.train(Batches(supply, (0, 1)))
+        tally.site.leave()
+        return objects("data", run.folder)[0]["version"]
+
+    def counts(version):
+        """By the summary, the rows, their lists in JSON and their lists as text."""
+        words = "data", run.folder, f"--to={version}"
+        rows = [row for row in objects(*words, "--from=0", "--samples") if "delta" in row]
+        lines = re.findall(r"  repeats: .*", output(*words, "--from=0", "--samples"))
+        return [
+            objects(*words)[0]["repeats"],
+            sum(row["repeats"] for row in rows),
+            sum(len(each["indices"] + each["barred"]) for row in rows for each in row["repeated"]),
+            sum(len(json.loads(each)) for each in re.findall(r"\[.*?\]", "".join(lines))),
+        ]
+
+    first, second = pad(1), pad(2)
+    assert (counts(first), counts(second)) == ([3] * 4, [6] * 4)
+    output("data", "skip", run.folder, "--samples=0-8")
+    _, later = train(run, 1, name="others")
+    assert [line["name"] for line in objects("data", run.folder)] == ["rows", "others"]
+    assert counts(later) == [6] * 4
