@@ -106,6 +106,46 @@ class RegionalModelTest : public testing::Test {
   std::vector<std::array<StagedPart, kStripes>> staged_;  // By id.
 };
 
+class PreparedVectors : public testing::Test {
+ protected:
+  PreparedVectors() {
+    model_.Prepare(layout_);
+    model_.Edit(TilesOf(layout_),
+                [](const Tile&, auto, std::span<float> regional) { regional[0] = 1; });
+  }
+
+  bool AreKept() {
+    bool kept = false;
+    model_.Edit(TilesOf(layout_),
+                [&](const Tile&, auto, std::span<float> regional) { kept = regional[0] == 1; });
+    return kept;
+  }
+
+  const Layout layout_ = *Layout::Of({{.name = "w", .shape = {8, 16}}});
+  const Layout other_ = *Layout::Of({{.name = "w", .shape = {16, 8}}});
+  StripeModel model_{{}, 0};
+};
+
+TEST_F(PreparedVectors, ServeOnlyTheFirstReset) {
+  model_.Reset(layout_);
+  EXPECT_TRUE(AreKept());
+  model_.Reset(layout_);
+  EXPECT_FALSE(AreKept());
+}
+
+TEST_F(PreparedVectors, DoNotServeAnotherModelOfTheirSize) {
+  model_.Reset(other_);
+  EXPECT_FALSE(AreKept());
+}
+
+TEST_F(PreparedVectors, OnceInUseAreNotTouchedByALaterGiftOnItsWay) {
+  model_.Reset(layout_);
+  model_.Prepare(layout_);
+  EXPECT_TRUE(AreKept());
+  model_.Reset(layout_);
+  EXPECT_FALSE(AreKept());
+}
+
 TEST_F(RegionalModelTest, WeighsByTokensAStepWhetherGatheredOrNot) {
   Start(32);
   Gather(UpdateOf(All(1), 100));

@@ -186,6 +186,28 @@ TEST(Stripes, AModelWithFewerShardsThanStripesIsRefused) {
   EXPECT_THAT(joined.error().message, HasSubstr("too small for 2 stripes"));
 }
 
+std::uint64_t ResidentBytes() {
+  std::uint64_t mapped = 0;
+  std::uint64_t resident = 0;
+  std::ifstream("/proc/self/statm") >> mapped >> resident;
+  return resident * static_cast<std::uint64_t>(::sysconf(_SC_PAGESIZE));
+}
+
+TEST(Stripes, AllMakeTheirVectorsWhileAGiftIsOnItsWay) {
+  // Vectors of over 32 MB never get memory that malloc has kept.
+  constexpr std::uint64_t kValues = 20 << 20;
+  constexpr std::uint64_t kVectorsBytes = 3 * kValues * sizeof(float);
+  TestHub hub(32, 1h, 2);
+  hub.layout = std::make_shared<Layout>(*Layout::Of({{.name = "w", .shape = {kValues}}}));
+  const std::uint64_t before = ResidentBytes();
+  ScriptedSite control(hub);
+  ScriptedSite data(hub, 1);
+  control.SendHello("giver", 1, TestHub::VersionOf(3));
+  data.Attach(control.Await(proto::ToSite::kWelcome).value().welcome());
+  ASSERT_TRUE(control.Await(proto::ToSite::kAsk));
+  EXPECT_TRUE(Eventually([&] { return ResidentBytes() > before + kVectorsBytes * 3 / 4; }));
+}
+
 TEST(Stripes, MessagesThatAreNotDueEndTheLink) {
   TestHub hub(32, 1h, 2);
   hub.Begin(0);
@@ -194,10 +216,11 @@ TEST(Stripes, MessagesThatAreNotDueEndTheLink) {
   for (const proto::RegionReport& report : {proto::RegionReport(), passed}) {
     EXPECT_FALSE(hub->OnReport(1, report).ok());
   }
-  std::array<proto::RegionOrder, 4> orders;
+  std::array<proto::RegionOrder, 5> orders;
   orders[1].mutable_begin();
   orders[2].mutable_stream()->mutable_model()->set_round(99);
   orders[3].mutable_pass()->set_kind(proto::RegionPass::RESUME);
+  orders[4].mutable_expect()->mutable_resumes();
   for (const proto::RegionOrder& order : orders) {
     EXPECT_FALSE(hub.worker(1).OnOrder(order).ok());
   }

@@ -284,7 +284,8 @@ void Membership::AskDonor(Instant now) {
   donation_.emplace(Donation{*request, Exchange(site, site.first().layout, false), now,
                              FromSeconds(bytes / kGiftBytesPerS)});
   donation_->exchange.Begin(stripes_.NewUpdateId());
-  stripes_.Expect(site.connections(), donation_->exchange.id(), true);
+  stripes_.Expect(site.connections(), donation_->exchange.id(), true,
+                  request->label ? site.first().layout.get() : nullptr);
   givers_.clear();
   for (const auto& [index, rank] : site.ranks) {
     if (request->label) givers_.push_back({rank.hello.session, rank.hello.held.value()});

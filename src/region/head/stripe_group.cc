@@ -69,11 +69,13 @@ void StripeGroup::Close(ConnectionId connection) {
   ranks_.erase(connection);
 }
 
-void StripeGroup::Expect(std::span<const ConnectionId> ranks, UpdateId update, bool lossless) {
+void StripeGroup::Expect(std::span<const ConnectionId> ranks, UpdateId update, bool lossless,
+                         const Layout* resumes) {
   proto::RegionOrder order;
   proto::RegionOrder::Expect& expect = *order.mutable_expect();
   expect.set_update(update);
   expect.set_lossless(lossless);
+  if (resumes != nullptr) *expect.mutable_resumes() = ToProto(resumes->tensors());
   updates_[update] = {ranks.front(), TellAbout(ranks, order, *expect.mutable_connections())};
 }
 

@@ -39,8 +39,10 @@ class StripeGroup {
   // Reports about it are ignored from now on.
   void Close(ConnectionId connection);
   UpdateId NewUpdateId() { return ++last_update_; }
-  // Once for an update, with all the ranks that have a part in it.
-  void Expect(std::span<const ConnectionId> ranks, UpdateId update, bool lossless);
+  // Once for an update, with all the ranks that have a part in it. `resumes` is the layout of a
+  // gift that rounds are to go on from.
+  void Expect(std::span<const ConnectionId> ranks, UpdateId update, bool lossless,
+              const Layout* resumes = nullptr);
   void Stream(std::span<const ConnectionId> ranks, std::uint64_t round, bool whole);
   void Drop(UpdateId update);
   void Forget(const proto::RegionOrder::Kept& model);

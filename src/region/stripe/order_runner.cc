@@ -22,6 +22,14 @@ bool CanDecode(const StagedPart& part, const Range& within) {
                                   part.chunks.back().runs.back().range.end() <= within.end()));
 }
 
+Result<std::shared_ptr<const Layout>> LayoutOf(const proto::ModelSpec& model,
+                                               std::uint32_t stripes) {
+  Result<Layout> layout = Layout::Of(FromProto(model));
+  HW_TRY(layout);
+  HW_TRY(layout->FitsStripes(stripes));
+  return std::make_shared<const Layout>(*std::move(layout));
+}
+
 }  // namespace
 
 OrderRunner::OrderRunner(const ClusterConfig& config, StripeId stripe, SitePort& port,
@@ -68,8 +76,7 @@ Status OrderRunner::Obey(const proto::RegionOrder& order) {
       if (const auto rank = ranks_.extract(order.close())) rank.mapped().connection->Finish();
       return {};
     case proto::RegionOrder::kExpect:
-      Expect(order.expect());
-      return {};
+      return Expect(order.expect());
     case proto::RegionOrder::kDrop:
       FreeLater(staged_.extract(order.drop()));
       return {};
@@ -99,7 +106,12 @@ void OrderRunner::Reset(const std::shared_ptr<const Layout>& layout) {
   model_.Reset(*layout);
 }
 
-void OrderRunner::Expect(const proto::RegionOrder::Expect& order) {
+Status OrderRunner::Expect(const proto::RegionOrder::Expect& order) {
+  if (order.has_resumes()) {
+    const auto layout = LayoutOf(order.resumes(), stripes_);
+    HW_TRY(layout);
+    asio::post(worker_, [this, layout = *layout] { model_.Prepare(*layout); });
+  }
   staged_[order.update()].ranks = order.connections().size();
   for (const ConnectionId connection : order.connections()) {
     const auto found = ranks_.find(connection);
@@ -109,6 +121,7 @@ void OrderRunner::Expect(const proto::RegionOrder::Expect& order) {
         {Upload(rank.Runs(), rank.parameter_values, order.lossless() ? kLossless : codec_),
          std::bind_front(&OrderRunner::OnUploaded, this, order.update())});
   }
+  return {};
 }
 
 Status OrderRunner::Stream(const proto::RegionOrder::Stream& order) {
@@ -141,11 +154,10 @@ Status OrderRunner::BeginPass(const Pass& pass) {
   StripeModel::Work work{.pass = pass};
   std::optional<Range> range = range_;
   if (pass.has_model()) {
-    Result<Layout> layout = Layout::Of(FromProto(pass.model()));
+    const auto layout = LayoutOf(pass.model(), stripes_);
     HW_TRY(layout);
-    HW_TRY(layout->FitsStripes(stripes_));
-    range = layout->StripeValues(stripe_, stripes_);
-    work.layout = std::make_shared<const Layout>(*std::move(layout));
+    work.layout = *layout;
+    range = work.layout->StripeValues(stripe_, stripes_);
   }
   if (!range && pass.kind() != Pass::NOTHING) return BadOrder("a pass before there was a model");
   for (const Pass::Weighted& weighted : pass.updates()) {

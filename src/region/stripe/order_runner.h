@@ -56,7 +56,7 @@ class OrderRunner final : public RegionalStripe {
   };
 
   // These run under mutex_.
-  void Expect(const proto::RegionOrder::Expect& order);
+  Status Expect(const proto::RegionOrder::Expect& order);
   Status Stream(const proto::RegionOrder::Stream& order);
   Status BeginPass(const proto::RegionPass& pass);
   Result<WeightedUpdate> Unstage(const proto::RegionPass::Weighted& update, const Range& within);

@@ -7,13 +7,27 @@
 #include "numeric/kernels.h"
 
 namespace headwater::regional {
+namespace {
+
+std::string SpecOf(const Layout& layout) { return ToProto(layout.tensors()).SerializeAsString(); }
+
+}  // namespace
 
 StripeModel::StripeModel(const ClusterConfig& config, StripeId stripe)
     : stripe_(stripe), stripes_(config.stripes), codec_{static_cast<double>(config.model_bits)} {
   if (config.whitens()) rule_.emplace();
 }
 
+void StripeModel::Prepare(const Layout& layout) {
+  const std::scoped_lock lock(making_);
+  if (vectors_) return;
+  vectors_.emplace(layout, stripe_, stripes_, codec_, rule_);
+  prepared_for_ = SpecOf(layout);
+}
+
 void StripeModel::Reset(const Layout& layout) {
+  const std::scoped_lock lock(making_);
+  if (std::exchange(prepared_for_, {}) == SpecOf(layout)) return;
   vectors_.emplace(layout, stripe_, stripes_, codec_, rule_);
 }
 

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -29,6 +30,9 @@ class StripeModel {
 
   StripeModel(const ClusterConfig& config, StripeId stripe);
 
+  // Does the work of the first Reset ahead of it. A page's first use can take seconds for each GB in
+  // a virtual machine. Does nothing once there are vectors.
+  void Prepare(const Layout& layout);
   void Reset(const Layout& layout);
   void SetGain(float gain) { gain_ = gain; }
   // These require vectors, unless the work brings a layout or is NOTHING.
@@ -49,7 +53,9 @@ class StripeModel {
   Codec codec_;
   std::optional<PanelRule> rule_;
   std::atomic<float> gain_ = 1;
+  std::mutex making_;  // Prepare may run beside the other thread's Reset.
   std::optional<RegionalVectors> vectors_;
+  std::string prepared_for_;  // A ModelSpec. Empty once the vectors may have been used.
 };
 
 }  // namespace headwater::regional
