@@ -20,3 +20,4 @@ The run needs the old heads' disks in any case, because a majority of the votes 
 **Not tried.** A stopping head could tell the leader that it has a spare, and the leader could let such heads go one at a time.
 
 **Test.** `test_spares_carry_a_drain_on_through_a_stop_and_a_crash_until_it_is_resumed` and `test_versions_go_on_when_heads_return_that_were_all_stopped_at_once`.
+`test_spares_go_on_when_the_heads_of_most_voters_stop_at_once` is expected to fail. It kills two of three heads, so only spares that held their heads' promises could pass it.

@@ -6,6 +6,7 @@ import signal
 import pytest
 from command import eventually, objects, output, preloading
 from hubs import SufferingHub
+from known_bug import known_bug
 
 
 @pytest.fixture
@@ -120,12 +121,31 @@ def test_a_spare_replaces_a_head_whose_fsync_takes_longer_than_a_period(make, tm
     cluster.advances()
 
 
-def test_versions_go_on_when_heads_return_that_were_all_stopped_at_once(make):
-    cluster = make(1, 1)
+def train_with_spares_everywhere(cluster):
     cluster.train()
     for region in "east", "west":
         cluster.serve(region, 1)
         eventually(lambda own=region: cluster.status(own).get("spares_up"))
+
+
+def test_spares_go_on_when_the_heads_of_most_voters_stop_at_once(make):
+    cluster = make(1, 1)
+    train_with_spares_everywhere(cluster)
+    cluster.kill("north", "east")
+
+    def outcome():
+        hub = cluster.status()
+        ended = hub.get("voting") or "recovery can't finish" in hub.get("waiting_for", "")
+        return hub.get("machine") == 1 and ended and hub
+
+    spare = eventually(outcome)
+    with known_bug("most votes are on the old heads' disks alone"):
+        assert spare["voting"]
+
+
+def test_versions_go_on_when_heads_return_that_were_all_stopped_at_once(make):
+    cluster = make(1, 1)
+    train_with_spares_everywhere(cluster)
     for region in cluster.regions:
         cluster.processes[region].terminate()
     for region in cluster.regions:
