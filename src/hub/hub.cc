@@ -252,7 +252,6 @@ class Machine final : public Hub {
   }
 
   std::unique_ptr<StripeHost> TakeHost() {
-    peers_->OnWan(false);
     peers_->OnWork(false);
     std::unique_lock lock(mutex_);
     std::unique_ptr<StripeHost> host = std::move(host_);

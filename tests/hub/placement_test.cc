@@ -154,6 +154,62 @@ TEST(Placement, AHolderWithoutTheWanGivesWayOnlyToASpareThatHasIt) {
   EXPECT_THAT(region.Stripes(), ElementsAre(0, kSpare, kSpare, 1));
 }
 
+// A holder has just begun its work, long after its process started. A spare reaches the other
+// regions.
+class UnfoundHolder : public testing::Test {
+ protected:
+  UnfoundHolder() {
+    Run(30s);
+    holder_.OnWork(true);
+    holder_.OnWan(true);
+  }
+
+  void Run(Duration time) {
+    for (const Instant end = now_ + time; now_ < end;) {
+      holder_.OnHeard(1, {.willing = true, .scouted = 0});
+      holder_.Advance(now_ += kStep);
+    }
+  }
+
+  Instant now_;
+  Placement holder_{{0, 2, 1, 2s}, Claim{0, 7}, now_};
+};
+
+TEST_F(UnfoundHolder, KeepsItsStripeWhileOtherRegionsLookForIt) {
+  Run(8s);
+  holder_.OnWan(false);
+  Run(30s);
+  EXPECT_TRUE(holder_.stance().claim);
+}
+
+TEST_F(UnfoundHolder, HasNoSuchPatienceOnceItWasFound) {
+  holder_.OnWan(false);
+  holder_.OnWan(true);
+  Run(4s);
+  EXPECT_FALSE(holder_.stance().claim);
+}
+
+// A worker's links begin anew under each head.
+TEST_F(UnfoundHolder, IsPatientAgainWhenItsWorkBeginsAgain) {
+  holder_.OnWan(false);
+  Run(30s);
+  holder_.OnWork(false);
+  holder_.OnWork(true);
+  holder_.OnWan(true);
+  Run(8s);
+  EXPECT_TRUE(holder_.stance().claim);
+}
+
+TEST_F(UnfoundHolder, GivesWayIfNobodyFindsItHoweverOftenItsWorkBegins) {
+  for (int start = 0; start < 3; ++start) {
+    Run(4s);
+    holder_.OnWork(false);
+    holder_.OnWork(true);
+    holder_.OnWan(true);
+  }
+  EXPECT_FALSE(holder_.stance().claim);
+}
+
 TEST(Placement, TheFirstSpareTakesOverAfterTheTimeAndNotBefore) {
   Region region(3, 2);
   region.Kill(1);

@@ -82,6 +82,13 @@ void Placement::OnDisk(std::optional<Instant> trouble_since) {
 
 void Placement::OnWan(bool isolated) {
   isolated_at_ = isolated ? std::optional(isolated_at_.value_or(clock_.now())) : std::nullopt;
+  if (!isolated) unfound_since_.reset();
+}
+
+void Placement::OnWork(bool at_work) {
+  at_work_ = at_work;
+  if (!at_work) isolated_at_.reset();
+  if (at_work && !unfound_since_) unfound_since_ = clock_.now();
 }
 
 void Placement::OnScouted(StripeId stripe, bool reached) {
@@ -107,6 +114,7 @@ void Placement::GiveWayIfCutOff() {
   }
   if (!rivalled) unrivalled_at_ = clock_.now();
   if (clock_.now() - unrivalled_at_ < rules_.takeover) return;
+  if (unfound_since_ && clock_.now() - *unfound_since_ < kTimeToBeFound) return;
   Become(std::nullopt);
   rests_until_ = clock_.now() + kDiskPatience * rules_.takeover;
 }
@@ -318,6 +326,7 @@ void Placement::Become(std::optional<Claim> claim) {
   claimed_at_ = clock_.now();
   claimed_warm_ = claim && warm_[claim->stripe];
   superseded_at_.reset();
+  unfound_since_.reset();
   isolated_at_.reset();
   scouted_.reset();
   drained_.reset();

@@ -391,7 +391,6 @@ void HubProcess::Do(LifeCycle::Finish /*finish*/) {
 }
 
 void HubProcess::Do(LifeCycle::Regather /*regather*/) {
-  placement_.OnWan(false);
   placement_.OnWork(false);
   links_.clear();
   worker_.reset();
