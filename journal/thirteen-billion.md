@@ -186,21 +186,50 @@ Near the end of each gift, several machines went unheard for a second or more. O
 A spare keeps only four copies, so 60 of the 64 stripes need a loan.
 
 **What to try next.** Survivors should keep their regional vectors, so that the gift is of one stripe. That was turned down when it saved 1.2 s at 10M values.
-A smaller step is to keep only the vectors' memory between shifts, which should save the 5 s, and perhaps the stalls.
+A smaller step is to keep only the vectors' memory between shifts, which we expected to save the 5 s, and perhaps the stalls.
 
 ## After the second run
 
 Two small causes were removed. **The gift is still the whole model, so we expect P6's check to fail again at this size,** and made no third run.
 
-| Cause | Change | Evidence |
+### The first use of memory
+
+Each stripe made R, A and P only once the whole gift was in, which took 5 s in pilot 2. We built two remedies, and timed them in turn on one machine, three runs each.
+The hub had 3 stripes of 80M values, and shared 4 cores with its site and the emulator. Other jobs loaded the machine. The site's link had 1.2 Gbit/s, so the gift's bytes need 6.4 s.
+The figures are seconds from the head's request until rounds go on.
+
+| Design | A worker restarts | The head restarts | Mean, less 6.4 s |
+|---|---|---|---|
+| As before | 8.2, 9.0, 8.2 | 8.7, 8.8, 9.1 | 2.3 |
+| Survivors keep the vectors' memory between shifts (`ee1ceaf8`) | 7.9, 8.0, 7.9 | 8.0, 7.8, 8.2 | 1.6 |
+| **Every stripe makes its vectors while the gift is on its way** | 7.0, 7.2, 7.3 | 7.1, 7.3, 7.3 | 0.8 |
+
+A stripe's peak memory was 2.9 to 3.1 GB in all runs, and no promise was broken.
+
+**Our wrong guess** was that keeping the memory would save all of that time. The gift waits for its slowest stripe, and after every fault one machine is new and has kept nothing.
+Survivors must also still fill their vectors with zeros. The chosen design helps the new machine too, and hands nothing from one shift to the next.
+It can hide only as much as the transfer takes, so a very fast link gains less. `Stripes.AllMakeTheirVectorsWhileAGiftIsOnItsWay` and `PreparedVectors.*` test it.
+
+### The false cut-off
+
+A holder gave way after 3 s without a link, and in pilot 1 the other regions needed 4 s to find it. We don't know why they took that long:
+on one machine, a restarted head was found in time even with round trips of 1 s, since its spare's scouting slows down too.
+
+A holder whose work begins now waits 10 s for its first link. To time that, a head of 50M values was restarted while the other hubs had a wrong port for it.
+The figures are seconds until the region's work counts, in three alternate runs on loopback.
+
+| The others find the head | Before | With the wait |
 |---|---|---|
-| A new head gave way after about 3 s without a link, and the other regions needed 4 s to find it | A holder gives way for its WAN only 10 s after it began its work | `UnfoundHead.*` |
-| Each shift freed R, A and P, and then used fresh memory | A surviving stripe keeps that memory, and fills it with zeros | `StripeModel.BeginsWithZeros*`. The gain was not measured |
+| After 4 s | 8.2, 9.0, 9.0, by a takeover | 5.8, 5.8, 5.7 |
+| Never | 8.9, 8.7, 8.8 | 15.0, 15.3, 15.2 |
 
-The first change has a cost: a machine that begins with a broken WAN keeps its stripe for up to 7 s longer.
+So a machine that starts with a broken WAN costs 6 s more, and its rounds of that time are lost: 6 updates were refused, against 1 or 2.
+We chose the wait because that cost is fixed, while a needless takeover costs a load and a gift, which grow with the model.
 
-The second should spare the survivors the 5 s of first use. The stalls came at about that point of each gift, so they may go too, but that is a guess.
-The spare still uses fresh memory, and the gift waits for the spare. A stall of `takeover_s` still starts the gift again.
+The draft in `ee1ceaf8` counted the 10 s from a machine's first work on its stripe. But a worker's links begin anew under each head, and a holder that has been found needs no more patience.
+`UnfoundHolder.*` tests both.
+
+### What is left
 
 **Why keeping the values is harder.** This is from reading the code, and nothing of it was built.
 

@@ -12,9 +12,12 @@
 A [warm one](../warm-spares.md) has its grant about two seconds later. The tests are those of `ReturningHead`, and `spec/handover.pml`.
 
 **What is left.** In a bare majority the run needs the old head's vote (P7). In a region that is cut off, only the old head has a grant, and so can admit a new site (P6).
-In both cases the old head still wins, and so does a head that was only paused. Two more fixes were thought through, and neither was built.
+In both cases the old head still wins, and so does a head that was only paused. Four more fixes were thought through, and none was built.
 
 - The spare hands its open delta to the head. Every stripe would have to keep its part through a change of head, and the tally would need a new owner.
 - The head takes the work from a site's model. That is a prediction, which also holds the old head's unjudged deltas, and the two can't be told apart.
+- In a cut-off region, the head waits until the cut ends. But the cut may end in a bare majority, which needs that head. The rounds of the whole cut would then be lost, and not only those until the head's return.
+- The head gives its promises to the spare, and gives up its own vote for good. That would mend both cases. But it is a new way to become a voter without a majority's word,
+  so the rules for tenures, old disks and `vouch` would all need to be checked again. It also can't help a head that has rebooted, and so can't prove its disk.
 
 **Test.** `test_a_head_that_returns_to_its_spare_keeps_the_work_of_the_spares_rounds` cuts the region off, and is expected to fail.

@@ -30,8 +30,8 @@ class StripeModel {
 
   StripeModel(const ClusterConfig& config, StripeId stripe);
 
-  // Does the work of the first Reset ahead of it. A page's first use can take seconds for each GB in
-  // a virtual machine. Does nothing once there are vectors.
+  // Does the work of the first Reset ahead of it. A page's first use can take seconds for each GB
+  // in a virtual machine. Does nothing once there are vectors.
   void Prepare(const Layout& layout);
   void Reset(const Layout& layout);
   void SetGain(float gain) { gain_ = gain; }
