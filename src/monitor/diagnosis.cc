@@ -146,7 +146,7 @@ void ExplainNoMajority(const Picture& picture, Diagnosis& found) {
       found, "stalled", why,
       silent.empty()
           ? "Every replica answers. Wait while they recover, or mend what their notes name. If "
-            "their disks are lost, follow 'A majority is gone' in operate.md."
+            "their disks are lost, follow 'A majority is gone' in runbook.md."
           : fmt::format("Start the hubs of {}. If they run, mend their "
                         "links to {}: the run may be going on without it.",
                         silent, NameOf(picture, picture.self())));
