@@ -12,6 +12,14 @@ bool claim = true;          /* On the old head's disk. */
 bool granted;               /* The spare has recovered, so its claim is the better one. */
 bool others_suffice = true;
 bool stopped;
+bool overdue;               /* The spare has loaded its copy for longer than a cold spare may fetch. */
+
+#ifdef RUSH_WARM
+#define IS_PATIENT (!overdue)
+#else
+/* Rule: the wait outlasts the loading of a warm copy. */
+#define IS_PATIENT true
+#endif
 
 #ifdef ALWAYS_WAIT
 #define TAKES_OVER (spare == working && !granted)
@@ -19,7 +27,7 @@ bool stopped;
 #define TAKES_OVER false
 #else
 /* Rule: the old head waits for a spare at work, but only while the others make up for its vote. */
-#define TAKES_OVER (spare == working && !granted && others_suffice)
+#define TAKES_OVER (spare == working && !granted && others_suffice && IS_PATIENT)
 #endif
 
 init {
@@ -37,6 +45,7 @@ init {
        fi
      }
   :: atomic { old == down && spare == idle -> spare = working }
+  :: atomic { spare == working && !granted && !overdue -> overdue = true }
   :: atomic { old == down -> old = listening }
   :: atomic { old == listening && !TAKES_OVER -> old = (claim && !granted -> working : idle) }
   :: atomic { old == working && granted -> old = idle }

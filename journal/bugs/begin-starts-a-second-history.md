@@ -9,6 +9,18 @@ No hub stopped, since each history had a majority of its own voters, and every `
 **Cause.** `begin` needed an answer from every replica. Empty disks take the replicas from the cluster file, which says only who voted at first.
 
 **Fix.** `begin` needs an answer from every region that isn't removed. The cost is that a new run can't begin this way while a region without a vote is down.
-The hubs' own check still covers only the file's replicas, since only replicas answer a recovery.
 
-**Test.** `tests/cli/test_begin.py`.
+**The same root in the hubs.** Only the file's replicas were asked at a first start. So two former voters that were formatted by mistake could vote as soon as they heard each other,
+even beside present voters that answered. They could also copy the first batch of the run's entries, and go on from there. We found both by reading the code, and Spin shows the first.
+
+**A second fix** is the [roll call](../../docs/internals/agreement.md#the-first-start). A hub that still loads gives no answer, so `begin` waits for it.
+
+| Option for formatted disks | |
+|---|---|
+| Wait for every region but one, without a limit | It is safe while two hubs hold the run. But a new run could no longer start with a majority of its voters, as it can in 0.2.0 |
+| When two histories meet, the one with fewer changes of voters stops | It comes after work was acknowledged. One forgotten hub of a trial would also stop the real run |
+| **Wait for them, but 6 s at most** | It leaves the case in which no hub of the run answers in time. A wait of 10 s made a bare majority start later than its test allows |
+
+No rule can close that case and still let a majority start alone: the formatted hubs have the same disks, and get the same messages, as those of a new run.
+
+**Tests.** `tests/cli/test_begin.py`, those of `Beginning`, and `spec/beginning.pml`, whose `CUT_OFF` shows the case that is left.

@@ -97,6 +97,7 @@ class Agreement::Roles {
     if (FollowVoters()) return;
     campaign.OnMessage(voter_id, message, now);
     if (message.has_ack() && proposer) proposer->OnAck(from, message, now);
+    if (message.has_testimony()) recovery.OnTestimony(from, message, now);
     if (voter_id) DeliverFromReplica(from, *voter_id, message, now);
   }
 
@@ -164,6 +165,7 @@ class Agreement::Roles {
 
   // The sender's ledger has other voters. If it is the one that is behind, any answer tells it so.
   void OnlyCopyEntries(RegionId from, const Message& message, Instant now) {
+    if (message.changes() > acceptor.record().changes()) recovery.NoticeLaterVoters();
     if (message.changes() < acceptor.record().changes() && !message.has_fetch()) {
       Message reply;
       reply.mutable_reject();
@@ -194,8 +196,6 @@ class Agreement::Roles {
         return;
       case Message::kRecover:
         return recovery.OnRecover(from, message.recover());
-      case Message::kTestimony:
-        return recovery.OnTestimony(voter_id, message, now);
       default:
         return;
     }
@@ -304,7 +304,9 @@ Status Agreement::Vouch(Instant now) {
   return {};
 }
 
-Result<bool> Agreement::BeginRun() { return roles_->recovery.BeginRun(); }
+Result<bool> Agreement::BeginRun(const std::set<RegionId>& removed) {
+  return roles_->recovery.BeginRun(removed);
+}
 
 bool Agreement::TrustOwnLedger() {
   return roles_->recovered = roles_->recovered || roles_->DiskIsWhole();

@@ -77,8 +77,9 @@ class Agreement {
   // versions may be lost.
   Status Vouch(Instant now);
   // An operator says that the run is new, so an empty disk may count as a formatted one. That needs
-  // an answer from every replica. Returns true, and changes nothing, if any has a vote or an entry.
-  Result<bool> BeginRun();
+  // an answer from every region that isn't removed. Returns true, and changes
+  // nothing, if any has a vote or an entry.
+  Result<bool> BeginRun(const std::set<RegionId>& removed = {});
   // Whether Vouch would succeed, and has not yet.
   [[nodiscard]] bool may_be_vouched_for() const;
   // Whether it recovers, and too few replicas answer for that.

@@ -22,6 +22,7 @@ Recovery::Recovery(Acceptor& acceptor, DiskTrust trust, std::optional<MachineId>
       process_(acceptor.Random()),
       intact_(acceptor.voter()) {
   if (!acceptor.replica() || intact_) return;
+  roll_call_.OnAnswer(acceptor.self(), acceptor.ledger().size());
   // A process may have ended in the middle of the first start.
   const proto::AcceptorRecord& record = acceptor.record();
   const bool formatted = trust == DiskTrust::kFormatted ||
@@ -36,6 +37,15 @@ void Recovery::OnVotersChanged(bool has_served) {
   announced_ = vouched_ = false;
   processes_.clear();
   Begin(intact_ || displaced_ || !acceptor_.replica() ? Stage::kDone : Stage::kLearning);
+}
+
+// The epochs of other voters say nothing of this replica's past. Without this, formatted disks
+// could copy the entries before the change, and choose another in its place.
+void Recovery::NoticeLaterVoters() {
+  if (stage_ != Stage::kIntroducing) return;
+  acceptor_.Edit().set_blank(true);
+  acceptor_.Save();
+  Begin(Stage::kLearning);
 }
 
 void Recovery::Begin(Stage stage) {
@@ -110,13 +120,17 @@ void Recovery::Yield() {
 }
 
 void Recovery::OnRecover(RegionId from, const Message::Recover& request) {
-  if (!acceptor_.replica()) return;
-  acceptor_.Save();
-  InspectOwnDisk();
-  const Witness& own = witnesses_.at(acceptor_.voter_id());
   Message reply;
   Message::Testimony& testimony = *reply.mutable_testimony();
   testimony.set_round(request.round());
+  if (!acceptor_.replica()) {
+    // A spare's empty disk says nothing of what its region holds.
+    if (machine_.value_or(0) == 0 || acceptor_.ledger().size() > 0) acceptor_.Send(from, reply);
+    return;
+  }
+  acceptor_.Save();
+  InspectOwnDisk();
+  const Witness& own = witnesses_.at(acceptor_.voter_id());
   testimony.set_process(process_);
   testimony.set_disk(own.disk);
   testimony.set_tenure(own.tenure);
@@ -124,9 +138,13 @@ void Recovery::OnRecover(RegionId from, const Message::Recover& request) {
   acceptor_.Send(from, reply);
 }
 
-void Recovery::OnTestimony(VoterId from, const Message& message, Instant now) {
+void Recovery::OnTestimony(RegionId region, const Message& message, Instant now) {
   const Message::Testimony& testimony = message.testimony();
   if (stage_ == Stage::kDone || testimony.round() != round_) return;
+  roll_call_.OnAnswer(region, message.ledger_size());
+  const std::optional<VoterId> voter_id = acceptor_.quorum().VoterIdOf(region);
+  if (!voter_id) return;
+  const VoterId from = *voter_id;
   const bool known = std::exchange(processes_[from], testimony.process()) == testimony.process();
   // The limit on bad disks holds at one instant, and replies come at many. So a doubtful disk
   // counts only if its process was already running when the round began.
@@ -151,7 +169,8 @@ void Recovery::Advance(Instant now) {
                   [now](const auto& each) { return now > each.second.heard_at + kAnswerLasts; });
   }
   InspectOwnDisk();
-  if (stage_ == Stage::kIntroducing && reports().size() >= acceptor_.quorum().majority()) {
+  if (stage_ == Stage::kIntroducing && roll_call_.IsOver(acceptor_.regions(), now) &&
+      reports().size() >= acceptor_.quorum().majority()) {
     TakeEpoch(kFirstEpoch);
     acceptor_.Edit().clear_emptied();
     Finish();
@@ -166,9 +185,17 @@ void Recovery::Advance(Instant now) {
   // Those that have answered are asked again, since what they hold may stop being worth waiting
   // for.
   poll_at_ = now + kRecoveryPoll;
+  Poll();
+}
+
+void Recovery::Poll() {
   Message request;
   request.mutable_recover()->set_round(round_);
   acceptor_.SendToReplicas(request);
+  if (acceptor_.record().epoch() != 0) return;  // The run is known to have begun.
+  for (RegionId region = 0; region < acceptor_.regions(); ++region) {
+    if (!acceptor_.quorum().VoterIdOf(region)) acceptor_.Send(region, request);
+  }
 }
 
 // An announcement ends the vote of another machine, which may yet return with a current disk. So it
@@ -239,12 +266,13 @@ void Recovery::Vouch() {
 
 // If this replica's vote has helped to choose anything, another replica still has that vote or the
 // entry, unless too many disks are lost. So an operator's mistake can't make an empty disk vote.
-Result<bool> Recovery::BeginRun() {
+Result<bool> Recovery::BeginRun(const std::set<RegionId>& removed) {
   const std::vector<Report> heard = reports();
   const auto has_past = [](const Report& report) {
     return report.ledger_size > 0 || report.accepted.ballot() != 0;
   };
   if (acceptor_.ledger().size() > 0 || std::ranges::any_of(heard, has_past)) return true;
+  if (roll_call_.found_ledger()) return true;
   if (stage_ != Stage::kLearning || acceptor_.newest_epoch(acceptor_.voter_id()) != 0) return false;
   if (machine_.value_or(0) != 0) {
     return Error{ErrorCode::kUnavailable,
@@ -252,6 +280,10 @@ Result<bool> Recovery::BeginRun() {
   }
   if (const std::size_t missing = acceptor_.quorum().size() - heard.size(); missing > 0)
     return Error{ErrorCode::kUnavailable, "it needs to hear from " + MoreReplicas(missing)};
+  if (const auto silent = roll_call_.CountSilent(acceptor_.regions(), removed); silent > 0) {
+    return Error{ErrorCode::kUnavailable,
+                 "it needs to hear from " + std::to_string(silent) + " more of the other hubs"};
+  }
   Begin(Stage::kIntroducing);
   return false;
 }
@@ -325,6 +357,7 @@ std::string Recovery::waiting_for() const {
   if (stage_ == Stage::kIntroducing) {
     const std::size_t missing =
         quorum.majority() - std::min<std::size_t>(heard.size(), quorum.majority());
+    if (missing == 0) return "the first start gives the other regions a few seconds to answer";
     return "the first start needs to hear from " + MoreReplicas(missing);
   }
   if (!MayBeHead()) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "agreement/acceptor.h"
+#include "agreement/roll_call.h"
 
 namespace headwater::paxos {
 
@@ -21,8 +22,10 @@ class Recovery {
   void NoticeOwnPast(bool has_served);
   // A recovery is valid only for one set of voters.
   void OnVotersChanged(bool has_served);
+  // Another hub's ledger has a change of voters that this one lacks.
+  void NoticeLaterVoters();
   void OnRecover(RegionId from, const Message::Recover& request);
-  void OnTestimony(VoterId from, const Message& message, Instant now);
+  void OnTestimony(RegionId region, const Message& message, Instant now);
   void Advance(Instant now);
 
   // Why an operator's word that the disk is current can't end this recovery. Null if it can.
@@ -30,7 +33,7 @@ class Recovery {
   // Requires that nothing is against it.
   void Vouch();
   // As Agreement::BeginRun.
-  Result<bool> BeginRun();
+  Result<bool> BeginRun(const std::set<RegionId>& removed);
 
   [[nodiscard]] bool displaced() const { return displaced_; }
   // Whether it has an operator's word, and still recovers.
@@ -44,7 +47,7 @@ class Recovery {
   using Disk = Message::Testimony::Disk;
 
   enum class Stage {
-    kIntroducing,  // Newly formatted: asks a majority whether this replica has run before.
+    kIntroducing,  // Newly formatted: asks every region whether this replica has run before.
     kLearning,     // Asks for its highest epoch.
     kAnnouncing,   // Has the next one recorded, and gathers promises and votes.
     kClaiming,     // With spares: has it recorded that the replica is on this disk now.
@@ -67,6 +70,7 @@ class Recovery {
   void TryToAdopt();
   void ClaimTenure();
   void Finish();
+  void Poll();
 
   [[nodiscard]] bool DiscountsOwnDisk() const;
   [[nodiscard]] Disk DiskOf(VoterId voter_id) const;
@@ -91,6 +95,7 @@ class Recovery {
   bool displaced_ = false;
   std::uint64_t round_ = 0;
   Instant poll_at_;
+  RollCall roll_call_;
   std::map<VoterId, Witness> witnesses_;        // In this round, and this replica itself.
   std::map<VoterId, std::uint64_t> processes_;  // The last that was heard of each replica.
 };

@@ -508,7 +508,12 @@ class RunningHead final : private HubView, public StripeHost {
   }
 
   Result<bool> BeginRun() override {
-    Result<bool> has_begun = Ask([this] { return head_->BeginRun(); });
+    const auto config = assignment().options.live->get();
+    std::set<RegionId> removed;
+    for (RegionId region = 0; region < config->regions.size(); ++region) {
+      if (config->regions[region].removed) removed.insert(region);
+    }
+    Result<bool> has_begun = Ask([this, removed] { return head_->BeginRun(removed); });
     // All disks of a new run are new, so none could tell another who is revoked.
     const TlsContext& tls = assignment().options.tls;
     if (has_begun.ok() && !*has_begun && tls.in_doubt()) HW_TRY(tls.TrustRevocations());

@@ -80,5 +80,78 @@ TEST(Beginning, ASpareTakesNoWord) {
   EXPECT_THAT(cluster[2].BeginRun().error().message, HasSubstr("a spare has stripe 0"));
 }
 
+// The voters go from 0, 1 and 2 to 2, 3 and 4. Then all hubs stop.
+void ReplaceTwoVoters(ScriptedCluster& cluster) {
+  cluster.Boot();
+  cluster.Propose(0, 1);
+  cluster.Run(1);
+  for (const RegionId region : {3, 0, 4, 1}) {
+    Agreement& leader = cluster[cluster[2].leader().value()];
+    const Seating& seating = leader.ledger().seating();
+    const Voters voters = seating.changes() == 0 ? Voters{.regions = 7} : seating.voters();
+    leader.Propose(leader.ChangeTo(voters.Toggled(region), {}), cluster.now());
+    cluster.Run(10);
+  }
+  cluster.Propose(cluster[2].leader().value(), 7);
+  cluster.Run(2);
+  for (RegionId region = 0; region < 5; ++region) cluster.Stop(region);
+}
+
+TEST(Beginning, FormerVotersThatAreFormattedFollowTheRunOfThoseWhoAnswerLate) {
+  ScriptedCluster cluster(5, 3);
+  ReplaceTwoVoters(cluster);
+  for (const RegionId region : {0, 1}) cluster.Start(region, DiskTrust::kFormatted);
+  cluster.Run(5);
+  for (const RegionId region : {0, 1}) EXPECT_FALSE(cluster[region].may_vote());
+  for (const RegionId region : {3, 4}) cluster.Start(region, DiskTrust::kCurrent);
+  cluster.Run(30);
+  for (const RegionId region : {0, 1})
+    EXPECT_EQ(cluster[region].ledger().head(), cluster[3].ledger().head());
+}
+
+TEST(Beginning, AFormattedDiskThatHasHeardOfLaterVotersNeverBeginsARun) {
+  ScriptedCluster cluster(5, 3);
+  ReplaceTwoVoters(cluster);
+  cluster.loses = [](RegionId, RegionId, const auto& message) { return message.has_entries(); };
+  cluster.Start(3, DiskTrust::kCurrent);
+  for (const RegionId region : {0, 1}) cluster.Start(region, DiskTrust::kFormatted);
+  cluster.Run(2);
+  cluster.Stop(3);
+  for (const RegionId region : {0, 1}) cluster.Start(region, DiskTrust::kCurrent);
+  cluster.Run(60);
+  for (const RegionId region : {0, 1}) {
+    ASSERT_EQ(cluster[region].ledger().seating().changes(), 0U);
+    EXPECT_FALSE(cluster[region].may_vote());
+  }
+}
+
+TEST(Beginning, TheWordNeedsAnAnswerFromEveryRegion) {
+  ScriptedCluster cluster(5, 3);
+  ReplaceTwoVoters(cluster);
+  StartEmpty(cluster, 3);
+  cluster.Run(60);
+  const Result<bool> begun = cluster[0].BeginRun();
+  ASSERT_FALSE(begun.ok());
+  EXPECT_THAT(begun.error().message, HasSubstr("2 more of the other hubs"));
+}
+
+TEST(Beginning, TheWordNeedsNoRemovedRegionAndCountsNoSpare) {
+  ScriptedCluster cluster(5, 3);
+  cluster.Start(3, DiskTrust::kNone, MachineId(1));
+  StartEmpty(cluster, 3);
+  EXPECT_FALSE(cluster[0].BeginRun({4}).ok());
+  cluster.Start(3, DiskTrust::kNone, MachineId(0));
+  cluster.Run(2);
+  for (const RegionId region : {0, 1, 2}) ASSERT_TRUE(cluster[region].BeginRun({4}).ok());
+  ExpectAllToWork(cluster, 3);
+}
+
+TEST(Beginning, FormattedVotersBeginWithoutRegionsThatStaySilent) {
+  ScriptedCluster cluster(5, 3);
+  for (const RegionId region : {0, 1}) cluster.Start(region, DiskTrust::kFormatted);
+  cluster.Run(10);
+  ExpectAllToWork(cluster, 2);
+}
+
 }  // namespace
 }  // namespace headwater

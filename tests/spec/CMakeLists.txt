@@ -32,6 +32,14 @@ foreach(switch VOUCH_AT_ONCE OUTBID)
   spec_test(fails_with_${switch} fails -DSTARTS=2 -DWORDS=1 -D${switch})
 endforeach()
 
+set(model beginning)
+spec_test(mistaken_beginning holds)
+spec_test(mistaken_word_while_cut_off holds -DCUT_OFF -DNO_FORMAT)
+spec_test(fails_with_WORD_OF_VOTERS fails -DCUT_OFF -DNO_FORMAT -DWORD_OF_VOTERS)
+foreach(switch NO_ROLL_CALL STAY_FORMATTED CUT_OFF)
+  spec_test(fails_with_${switch} fails -D${switch})
+endforeach()
+
 set(model chapters)
 spec_test(chapters holds)
 foreach(switch VOTE_WITH_GAP RECOVER_WITH_GAP)
@@ -40,7 +48,7 @@ endforeach()
 
 set(model handover)
 spec_test(handover holds)
-foreach(switch ALWAYS_WAIT NEVER_WAIT DROP_CLAIM)
+foreach(switch ALWAYS_WAIT NEVER_WAIT DROP_CLAIM RUSH_WARM)
   spec_test(fails_with_${switch} fails -D${switch})
 endforeach()
 

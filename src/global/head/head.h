@@ -80,7 +80,7 @@ class Head : private AgreementHost {
   [[nodiscard]] bool closing_is_due() const { return agenda_.closing(); }
   // As Agreement::Vouch.
   Status Vouch();
-  Result<bool> BeginRun() { return agreement_.BeginRun(); }
+  Result<bool> BeginRun(const std::set<RegionId>& removed) { return agreement_.BeginRun(removed); }
   // With spares: no other machine is the head now, and none has shown more than this. A hub that
   // finds no leader then serves from its own disk, if that is current and has as much.
   void OnShownElsewhere(const Shown& others);
