@@ -29,7 +29,8 @@ Result<bool> HasBegun(const ClusterFolder& cluster, HubFinder& finder) {
   return false;
 }
 
-Status Tell(const ClusterFolder& cluster, RegionId region, Duration timeout) {
+// Returns whether the hub took the word, which it doesn't if it knows that the run has begun.
+Result<bool> Tell(const ClusterFolder& cluster, RegionId region, Duration timeout) {
   const auto tls = cluster.TlsFor(region);
   HW_TRY(tls);
   auto addresses = AddressBook::Parse(cluster.SiteAddresses(region));
@@ -38,13 +39,17 @@ Status Tell(const ClusterFolder& cluster, RegionId region, Duration timeout) {
   question.mutable_begin();
   HubChannel hub(*tls, *std::move(addresses), timeout);
   const auto answer = hub.Ask(question, proto::Answer::kBegun);
-  if (answer.ok()) return {};
+  if (answer.ok()) return !answer->begun();
   return Error{answer.error().code, fmt::format("at {}, {}", cluster.config.regions[region].name,
                                                 answer.error().message)};
 }
 
-Status TellReplicas(const ClusterFolder& cluster, Duration timeout) {
-  for (const RegionId region : cluster.config.replicas()) HW_TRY(Tell(cluster, region, timeout));
+Status TellReplicas(const ClusterFolder& cluster, Duration timeout, bool& has_told) {
+  for (const RegionId region : cluster.config.replicas()) {
+    const Result<bool> taken = Tell(cluster, region, timeout);
+    HW_TRY(taken);
+    has_told = has_told || *taken;
+  }
   return {};
 }
 
@@ -61,8 +66,8 @@ Status RunBegin(const ReaderArguments& arguments) {
       return Error{ErrorCode::kRefused,
                    "the run has begun already; a hub with an empty disk catches up by itself"};
     }
-    has_told = has_told || has_begun.ok();
-    const Status told = has_begun.ok() ? TellReplicas(*cluster, timeout) : has_begun.error();
+    const Status told =
+        has_begun.ok() ? TellReplicas(*cluster, timeout, has_told) : has_begun.error();
     if (!told.ok() && told.error().code != ErrorCode::kUnavailable) return told.error();
     if (Clock::now() < deadline) continue;
     return Error{ErrorCode::kUnavailable,
