@@ -19,9 +19,11 @@ bool met_run[3];   /* A hub that holds the run has answered. No process remember
 
 #if defined(NO_ROLL_CALL) || defined(CUT_OFF)
 #define IS_OVER(i) true
-#else
-/* Rule: a first start waits while two regions are silent. Unless CUT_OFF, a holder answers in time. */
+#elif defined(SKIP_ONE)
 #define IS_OVER(i) (SIZE(answered[i]) >= 4 || met_run[i])
+#else
+/* Rule: a first start waits while any region is silent. Unless CUT_OFF, a holder answers in time. */
+#define IS_OVER(i) (SIZE(answered[i]) == 5 || met_run[i])
 #endif
 
 init {
@@ -36,7 +38,11 @@ init {
 #endif
     fi
   }
-  disk[3] = holding; disk[4] = holding;
+  disk[3] = holding;
+  if
+  :: disk[4] = blank
+  :: disk[4] = holding
+  fi;
   do
   :: atomic {
        select (i : 0 .. 2);

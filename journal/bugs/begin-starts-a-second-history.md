@@ -13,14 +13,25 @@ No hub stopped, since each history had a majority of its own voters, and every `
 **The same root in the hubs.** Only the file's replicas were asked at a first start. So two former voters that were formatted by mistake could vote as soon as they heard each other,
 even beside present voters that answered. They could also copy the first batch of the run's entries, and go on from there. We found both by reading the code, and Spin shows the first.
 
+The command's own survey had a hole too. A hub answers `status` before it has read its disk, and shows an empty ledger until then. That lasts a moment at each start, and has no limit while the hub waits for a machine.
+With the run's only holder waiting for its second stripe, `begin` told the empty voters to begin and reported success.
+
 **A second fix** is the [roll call](../../docs/internals/agreement.md#the-first-start). A hub that still loads gives no answer, so `begin` waits for it.
 
 | Option for formatted disks | |
 |---|---|
 | Wait for every region but one, without a limit | It is safe while two hubs hold the run. But a new run could no longer start with a majority of its voters, as it can in 0.2.0 |
 | When two histories meet, the one with fewer changes of voters stops | It comes after work was acknowledged. One forgotten hub of a trial would also stop the real run |
-| **Wait for them, but 6 s at most** | It leaves the case in which no hub of the run answers in time. A wait of 10 s made a bare majority start later than its test allows |
+| Wait 6 s, but only while two regions are silent | Two formatted voters of three voted as soon as they heard each other, however near the third one's answer was |
+| Wait 6 s for any silent region | A bare majority of three then starts later than two tests allow, which give it 3 and 5 s |
+| **Wait 2 s for one silent region, and 6 s for more** | It leaves the case in which no hub of the run answers in time. A wait of 10 s made a bare majority start later than its test allows |
 
 No rule can close that case and still let a majority start alone: the formatted hubs have the same disks, and get the same messages, as those of a new run.
+
+**A false success.** With the roll call, a mistaken `begin` still printed "has begun, and sites may join" in 6 of 140 runs of its test. Nothing forked.
+Our first guess was that the command counted a word as given before any hub had taken it. That was a bug too, but the figures are from after its fix.
+A trace of three failures showed the same state each time. The holder had just started, so the survey passed. North had then heard of its own earlier epoch, but had no entry and no answer from the holder yet.
+A hub with an earlier epoch answered "the run is new" before it looked at its roll call, so that a `begin` that was cut short could be repeated. That answer also ended the new disk's doubt about who is revoked.
+Now only a hub that already votes skips the roll call, and a hub keeps calling the roll until it has an entry.
 
 **Tests.** `tests/cli/test_begin.py`, those of `Beginning`, and `spec/beginning.pml`, whose `CUT_OFF` shows the case that is left.

@@ -192,7 +192,7 @@ void Recovery::Poll() {
   Message request;
   request.mutable_recover()->set_round(round_);
   acceptor_.SendToReplicas(request);
-  if (acceptor_.record().epoch() != 0) return;  // The run is known to have begun.
+  if (acceptor_.ledger().size() > 0 && stage_ != Stage::kIntroducing) return;  // No roll call.
   for (RegionId region = 0; region < acceptor_.regions(); ++region) {
     if (!acceptor_.quorum().VoterIdOf(region)) acceptor_.Send(region, request);
   }
@@ -273,7 +273,7 @@ Result<bool> Recovery::BeginRun(const std::set<RegionId>& removed) {
   };
   if (acceptor_.ledger().size() > 0 || std::ranges::any_of(heard, has_past)) return true;
   if (roll_call_.found_ledger()) return true;
-  if (stage_ != Stage::kLearning || acceptor_.newest_epoch(acceptor_.voter_id()) != 0) return false;
+  if (intact_) return false;
   if (machine_.value_or(0) != 0) {
     return Error{ErrorCode::kUnavailable,
                  "a spare has stripe 0; start the machine with --stripe 0"};
@@ -284,7 +284,9 @@ Result<bool> Recovery::BeginRun(const std::set<RegionId>& removed) {
     return Error{ErrorCode::kUnavailable,
                  "it needs to hear from " + std::to_string(silent) + " more of the other hubs"};
   }
-  Begin(Stage::kIntroducing);
+  // One that has had an epoch may have promised something, and recovers from the others.
+  if (stage_ == Stage::kLearning && acceptor_.newest_epoch(acceptor_.voter_id()) == 0)
+    Begin(Stage::kIntroducing);
   return false;
 }
 

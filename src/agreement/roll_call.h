@@ -28,16 +28,17 @@ class RollCall {
     }
     return silent;
   }
-  // Whether formatted disks have waited enough. Two silent regions may be a majority of the present
-  // voters, but they may as well be late for a new run.
+  // Whether formatted disks have waited enough. A silent region may hold the run, but it may as
+  // well be late for a new one.
   bool IsOver(std::uint32_t regions, Instant now) {
-    if (!ends_at_) ends_at_ = now + kRollCall;
-    return ledger_sizes_.size() + 1 >= regions || now >= *ends_at_;
+    if (!began_at_) began_at_ = now;
+    const std::uint32_t silent = CountSilent(regions, {});
+    return silent == 0 || now >= *began_at_ + (silent == 1 ? kRollCallForOne : kRollCall);
   }
 
  private:
   std::map<RegionId, std::uint64_t> ledger_sizes_;
-  std::optional<Instant> ends_at_;
+  std::optional<Instant> began_at_;
 };
 
 }  // namespace headwater::paxos

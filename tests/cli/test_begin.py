@@ -1,9 +1,68 @@
-"""`headwater begin` and `format`, called by mistake in a run that has begun."""
+"""`headwater begin` and `format`, in a new run and by mistake in one that has begun."""
 
 import shutil
 
 from command import REGIONS, eventually, objects, output, refusal
 from hubs import Hubs
+from known_bug import known_bug
+
+
+def empty(hubs, *regions):
+    """Leaves those hubs as new machines would be."""
+    for region in regions:
+        shutil.rmtree(hubs.home(region))
+        for machine in hubs.machines(region):
+            shutil.rmtree(hubs.root / f"{machine}.run", ignore_errors=True)
+        hubs.give(region)
+
+
+def waits_for(hubs, region, text):
+    eventually(lambda: text in hubs.status(region).get("waiting_for", ""))
+
+
+def test_a_new_run_with_a_hub_that_does_not_vote_begins(tmp_path):
+    with Hubs(tmp_path, "beat = 0.3", regions=(*REGIONS, "south"), non_voters=["south"]) as hubs:
+        empty(hubs, *hubs.regions)
+        hubs.serve_all()
+        assert "sites may join" in output("begin", hubs.folder, "--timeout-s=100")
+        hubs.site("oslo", "south")
+        hubs.advance("south")
+
+
+def test_a_bare_majority_that_is_formatted_late_begins_and_the_others_follow(tmp_path):
+    late = ("south", "polar")
+    with Hubs(tmp_path, "beat = 0.3", regions=(*REGIONS, *late), non_voters=late) as hubs:
+        empty(hubs, "north", "east")
+        hubs.serve_all("north", "east")
+        for region in ("north", "east"):
+            waits_for(hubs, region, "recovery")
+            hubs.stop(region)
+            output("format", hubs.home(region), "--region", region)
+            hubs.serve(region)
+        hubs.site("oslo", "north")
+        hubs.advance("north")
+        hubs.serve_all("west", *late)
+        for region in ("west", *late):
+            hubs.advance(region)
+        eventually(lambda: hubs.status("west").get("voting"))
+
+
+def test_a_run_is_not_begun_again_while_its_holder_waits_for_a_machine(tmp_path):
+    """South answers `status`, but hasn't read its disk."""
+    shape = {"stripes": 2, "regions": (*REGIONS, "south"), "non_voters": ["south"]}
+    with Hubs(tmp_path, "beat = 0.3", **shape) as hubs:
+        hubs.begin("north", watched="south")
+        hubs.kill(*hubs.processes)
+        empty(hubs, *REGIONS)
+        hubs.serve_all(*REGIONS)
+        hubs.serve("south")
+        waits_for(hubs, "north", "headwater begin")
+        waits_for(hubs, "south", "stripe 1")
+        eventually(lambda: "1 more of the other" in refusal("begin", hubs.folder, "--timeout-s=3"))
+        assert eventually(lambda: hubs.status("north"))["ledger_size"] == 0
+
+        hubs.serve("south", 1)
+        assert "has begun already" in refusal("begin", hubs.folder, "--timeout-s=100")
 
 
 def test_a_run_is_not_begun_again_while_a_hub_that_may_hold_it_is_away(tmp_path):
@@ -43,3 +102,23 @@ def test_former_voters_that_are_formatted_by_mistake_follow_the_run(tmp_path):
             hubs.advance(region)
             after = objects("ledger", hubs.folder, "--region", region)
             assert after[len(before) - 1]["digest"] == before[-1]["digest"]
+
+
+def test_a_formatted_majority_that_hears_no_other_hub_begins_no_second_history(tmp_path):
+    with Hubs(tmp_path, "beat = 0.3") as hubs:
+        hubs.begin("north")
+        hubs.kill(*hubs.processes)
+        for region in ("east", "west"):
+            empty(hubs, region)
+            output("format", hubs.home(region), "--region", region)
+            hubs.serve(region)
+        hubs.site("lima", "east")
+        eventually(
+            lambda: (
+                (east := hubs.status("east")).get("ledger_size")
+                or "recovery" in east.get("waiting_for", "")
+            )
+        )
+        east = eventually(lambda: hubs.status("east"))
+        with known_bug("east and west can't tell this from a new run whose third hub is late"):
+            assert east["ledger_size"] == 0

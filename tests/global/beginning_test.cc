@@ -135,6 +135,43 @@ TEST(Beginning, TheWordNeedsAnAnswerFromEveryRegion) {
   EXPECT_THAT(begun.error().message, HasSubstr("2 more of the other hubs"));
 }
 
+// Hub 0 learns from hub 1 that it has had an epoch, before either has an entry.
+TEST(Beginning, AHubThatHasOnlyHeardOfItsPastDoesNotCallTheRunNew) {
+  ScriptedCluster cluster(4, 3);
+  cluster.Boot();
+  cluster.Propose(0, 7);
+  cluster.Run(2);
+  cluster.loses = [](RegionId, RegionId, const auto&) { return true; };
+  cluster.Run(1);
+  cluster.loses = [](RegionId from, RegionId to, const auto& message) {
+    return message.has_entries() || (from == 3 && to == 0);
+  };
+  StartEmpty(cluster, 3);
+  const Result<bool> begun = cluster[0].BeginRun();
+  ASSERT_FALSE(begun.ok());
+  EXPECT_THAT(begun.error().message, HasSubstr("1 more of the other hubs"));
+  cluster.loses = [](RegionId, RegionId, const auto& message) { return message.has_entries(); };
+  cluster.Run(2);
+  EXPECT_TRUE(*cluster[0].BeginRun());
+}
+
+TEST(Beginning, AFormattedMajorityWaitsForTheOneHubThatHoldsTheRun) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  cluster.Propose(0, 7);
+  cluster.Run(2);
+  for (const RegionId region : {0, 1, 2}) cluster.Stop(region);
+  cluster.Run(1);
+  for (const RegionId region : {0, 1}) cluster.Start(region, DiskTrust::kFormatted);
+  cluster.Run(1.5);
+  cluster.Start(2, DiskTrust::kCurrent);
+  cluster.Run(30);
+  for (const RegionId region : {0, 1}) {
+    EXPECT_FALSE(cluster[region].may_vote());
+    EXPECT_THAT(cluster.Names(region), ElementsAre(7));
+  }
+}
+
 TEST(Beginning, TheWordNeedsNoRemovedRegionAndCountsNoSpare) {
   ScriptedCluster cluster(5, 3);
   cluster.Start(3, DiskTrust::kNone, MachineId(1));

@@ -36,7 +36,7 @@ set(model beginning)
 spec_test(mistaken_beginning holds)
 spec_test(mistaken_word_while_cut_off holds -DCUT_OFF -DNO_FORMAT)
 spec_test(fails_with_WORD_OF_VOTERS fails -DCUT_OFF -DNO_FORMAT -DWORD_OF_VOTERS)
-foreach(switch NO_ROLL_CALL STAY_FORMATTED CUT_OFF)
+foreach(switch NO_ROLL_CALL SKIP_ONE STAY_FORMATTED CUT_OFF)
   spec_test(fails_with_${switch} fails -D${switch})
 endforeach()
 

@@ -12,8 +12,8 @@ namespace {
 
 constexpr Duration kAskAgain = std::chrono::milliseconds(100);
 
-// Whether any hub has a ledger. Otherwise it fails unless every region answers from its own disk.
-// The file's replicas aren't enough: their empty disks can't know who has been promoted since.
+// Whether any hub shows a ledger. Otherwise it names a region that is down. A hub that hasn't read
+// its disk shows no ledger, so only the replicas' own roll call can tell that a run is new.
 Result<bool> HasBegun(const ClusterFolder& cluster, HubFinder& finder) {
   const auto picture = finder.Look(proto::Look::TROUBLED_SITES, /*once=*/true);
   if (!picture) return finder.Failure(cluster, "no hub answers");
