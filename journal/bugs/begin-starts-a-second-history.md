@@ -26,7 +26,9 @@ With the run's only holder waiting for its second stripe, `begin` told the empty
 | Wait 6 s for any silent region | A bare majority of three then starts later than two tests allow, which give it 3 and 5 s |
 | **Wait 2 s for one silent region, and 6 s for more** | It leaves the case in which no hub of the run answers in time. A wait of 10 s made a bare majority start later than its test allows |
 
-No rule can close that case and still let a majority start alone: the formatted hubs have the same disks, and get the same messages, as those of a new run.
+The wait outlasts every replica's turn to campaign, so at first they all campaigned at once. A new run's turns now count from the end of the wait.
+
+No rule can close the case that is left and still let a majority start alone: the formatted hubs have the same disks, and get the same messages, as those of a new run.
 
 **A false success.** With the roll call, a mistaken `begin` still printed "has begun, and sites may join" in 6 of 140 runs of its test. Nothing forked.
 Our first guess was that the command counted a word as given before any hub had taken it. That was a bug too, but the figures are from after its fix.

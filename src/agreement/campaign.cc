@@ -30,8 +30,9 @@ bool Campaign::Due(Instant now) {
   const auto turn =
       static_cast<Duration::rep>(quorum.BallotAbove(last, acceptor_.voter_id()) - last - 1);
   // A leader that has restarted comes last, and begins to wait after the others. So a replica that
-  // keeps crashing doesn't take the lead back each time.
-  if (!began_to_vote_at_) began_to_vote_at_ = last == 0 ? follower_.quiet_since() : now;
+  // keeps crashing doesn't take the lead back each time. A new run has no leader to wait for, but
+  // its replicas still take turns.
+  if (!began_to_vote_at_) began_to_vote_at_ = last == 0 ? now - kLeaderSilence : now;
   const Instant quiet_since = std::max(follower_.quiet_since(), *began_to_vote_at_);
   if (quorum.size() > 1 && now < quiet_since + kLeaderSilence + turn * kTurn) {
     Stop();
