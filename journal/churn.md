@@ -71,4 +71,4 @@ So the leader's catch-up lane stays about 27 versions behind, and the answers ab
 A hub withdrew a request only if it had sealed the payload. It now withdraws each request that it no longer wants. The seed passes with that, and `FetchingTest` has the case.
 Old entries still come last, so a link that stays full of wanted fetches can still hold them up.
 
-In `--kind sites --spares --seeds 20526`, one site of three ranks gets a single update applied after the faults, while the other sites go on. The cause is unknown.
+In `--kind sites --spares --seeds 20526` at c7c55d73, one site of three ranks gets a single update applied after the faults, while the other sites go on. The cause is unknown.
