@@ -162,16 +162,16 @@ TEST_F(OpenDeltaTest, ASiteThatIsLaterByHalfOfTheOutageDoesNotAddItAgain) {
 TEST_F(OpenDeltaTest, SitesThatAreKnownToReturnWaitForEachOtherAndCountInFull) {
   Round({UpdateOf("first", 50), UpdateOf("second", 50)}, 50);
   const std::vector both{LongUpdateOf("first"), LongUpdateOf("second")};
-  EXPECT_EQ(delta_.FindSuspects(std::span(both).first(1), {}), std::vector{true});
-  EXPECT_EQ(delta_.FindSuspects(both, {}), (std::vector{false, false}));
+  EXPECT_EQ(delta_.FindSuspects(std::span(both).first(1), {}, {}), std::vector{true});
+  EXPECT_EQ(delta_.FindSuspects(both, {}, {}), (std::vector{false, false}));
   for (const SiteUpdate& update : both) EXPECT_FLOAT_EQ(Round({update}, 50)[0].share, 0.5F);
 }
 
 TEST_F(OpenDeltaTest, AnUpdateOnTopOfARefusedOneIsNotHeldForItsPeers) {
   Round({UpdateOf("first", 50), UpdateOf("second", 50)}, 50);
-  ASSERT_EQ(delta_.FindSuspects(std::vector{LongUpdateOf("first")}, {}), std::vector{true});
+  ASSERT_EQ(delta_.FindSuspects(std::vector{LongUpdateOf("first")}, {}, {}), std::vector{true});
   Round({UpdateOf("first", 0)}, 50);
-  EXPECT_EQ(delta_.FindSuspects(std::vector{LongUpdateOf("first")}, {}), std::vector{false});
+  EXPECT_EQ(delta_.FindSuspects(std::vector{LongUpdateOf("first")}, {}, {}), std::vector{false});
 }
 
 TEST_F(OpenDeltaTest, ASiteThatMissedTheEndOfAnOutageIsOlderByItsLength) {

@@ -15,6 +15,7 @@ using testing::Each;
 class Crew {
  public:
   struct Site {
+    std::uint64_t pace = 1;  // Its steps in each of the crew's.
     double squares = 0;
     std::uint64_t steps = 0;
     std::uint64_t folded_steps = 0;
@@ -36,8 +37,9 @@ class Crew {
   void Train(int steps, const SizeOf& size_of) {
     for (const int end = step_ + steps; step_ < end; ++step_) {
       for (SiteId id = 0; id < sites.size(); ++id) {
-        sites[id].squares += std::pow(1e-3 * size_of(id, step_), 2);
-        ++sites[id].steps;
+        Site& site = sites[id];
+        site.squares += static_cast<double>(site.pace) * std::pow(1e-3 * size_of(id, step_), 2);
+        site.steps += site.pace;
       }
       now_ += 1s;
       Advance();
@@ -69,7 +71,7 @@ class Crew {
                                                            .layout = layout_,
                                                            .tokens = steps,
                                                            .steps = steps});
-      update.step_s = 1;
+      update.step_s = 1 / static_cast<double>(sites[id].pace);
       update.squares.parameters = 64 * std::exchange(sites[id].squares, 0);
     }
     updates = suspects_.Sift(deliveries, std::move(updates), now_);
@@ -116,6 +118,27 @@ TEST(Suspects, ABurstDoesNotHideAmongTheStepsThatPileUpWhileItIsHeld) {
     EXPECT_LT(crew.sites[0].most_size, 2) << length;
     EXPECT_THAT(crew.sites, Each(testing::Field(&Crew::Site::folded_steps, 100))) << length;
   }
+}
+
+TEST(Suspects, AQuickSiteAmongSlowOnesIsNotHeldAsIfItEndedAnOutage) {
+  Crew crew(3);
+  std::uint64_t steps = 0;
+  for (const std::uint64_t pace : {40, 40, 50, 40, 50, 50, 40, 300, 40}) {
+    steps += crew.sites[0].pace = pace;
+    crew.Train(1, [](SiteId, int) { return 1; });
+    ASSERT_EQ(crew.sites[0].folded_steps, steps);
+  }
+}
+
+TEST(Suspects, AQuickSiteThatWasAwayForManyRoundsWaitsForItsPeers) {
+  Crew crew(3);
+  crew.sites[0].pace = 40;
+  crew.Train(5, [](SiteId, int) { return 1; });
+  crew.sites[0].steps = 400;
+  crew.Train(2, [](SiteId, int) { return 1; });
+  EXPECT_EQ(crew.sites[0].folded_steps, 200);
+  crew.Train(18, [](SiteId, int) { return 1; });
+  EXPECT_EQ(crew.sites[0].folded_steps, 1400);
 }
 
 TEST(Suspects, TheUpdateOfASiteThatGoesIsFoldedAtOnce) {

@@ -18,6 +18,8 @@ namespace {
 constexpr const char* kReplaced = "the region's model was replaced";
 constexpr const char* kFollowsRefused = "it was trained on top of an update that was refused";
 constexpr double kLongRounds = 16;
+// A quick site among slow ones makes a long update in a round or two, with no outage.
+constexpr double kLeastRoundsAway = 8;
 constexpr double kFarSteps = 128;
 // What a site did in an outage counts for this many steps, if the outage ended without it.
 constexpr double kLateSteps = 16;
@@ -124,7 +126,8 @@ bool OpenDelta::FollowsRefused(const SiteUpdate& update) const {
          refused->second == std::pair(update.sources.at(0).session, update.last_reset);
 }
 
-std::vector<bool> OpenDelta::FindSuspects(std::span<const SiteUpdate> updates, Instant now) const {
+std::vector<bool> OpenDelta::FindSuspects(std::span<const SiteUpdate> updates, Duration round,
+                                          Instant now) const {
   const auto is_sound = [this](const SiteUpdate& update) {
     return update.squares.finite && update.layout == layout_ && !FollowsRefused(update) &&
            quarantine_(update.site).empty();
@@ -137,15 +140,18 @@ std::vector<bool> OpenDelta::FindSuspects(std::span<const SiteUpdate> updates, I
   auto next = found.begin();
   std::vector<bool> suspects;
   for (const SiteUpdate& update : updates) {
-    suspects.push_back(is_sound(update) && (*next++ || AwaitsPeers(update, updates)));
+    suspects.push_back(is_sound(update) && (*next++ || AwaitsPeers(update, updates, round)));
   }
   return suspects;
 }
 
 // Alone, a long update would move the model by only its share of an outage's progress, and its site
 // would fall back to that.
-bool OpenDelta::AwaitsPeers(const SiteUpdate& update, std::span<const SiteUpdate> all) const {
+bool OpenDelta::AwaitsPeers(const SiteUpdate& update, std::span<const SiteUpdate> all,
+                            Duration round) const {
   if (!IsLong(update) || last_was_long_.contains(update.site)) return false;
+  if (static_cast<double>(update.steps) * update.step_s < kLeastRoundsAway * ToSeconds(round))
+    return false;
   std::set<std::string> back = last_was_long_;
   for (const SiteUpdate& each : all) {
     if (!IsLong(each)) return true;

@@ -53,8 +53,8 @@ class OpenDelta {
   std::vector<std::optional<Weighted>> Enter(std::span<const SiteUpdate> updates,
                                              std::uint64_t version, Instant now);
   // Those that Enter would limit, unlike their sites' last, or that end an outage before their
-  // peers'.
-  [[nodiscard]] std::vector<bool> FindSuspects(std::span<const SiteUpdate> updates,
+  // peers'. `round` is the time that a round takes.
+  [[nodiscard]] std::vector<bool> FindSuspects(std::span<const SiteUpdate> updates, Duration round,
                                                Instant now) const;
   // Takes the open round into the delta.
   Round EndRound(std::uint64_t version, double seconds, Instant now);
@@ -94,7 +94,8 @@ class OpenDelta {
   [[nodiscard]] bool FollowsRefused(const SiteUpdate& update) const;
   [[nodiscard]] bool IsLong(const SiteUpdate& update) const;
   [[nodiscard]] bool Rejoins(const SiteUpdate& update, Instant now) const;
-  [[nodiscard]] bool AwaitsPeers(const SiteUpdate& update, std::span<const SiteUpdate> all) const;
+  [[nodiscard]] bool AwaitsPeers(const SiteUpdate& update, std::span<const SiteUpdate> all,
+                                 Duration round) const;
   [[nodiscard]] Contribution ContributionOf(const SiteUpdate& update) const;
   void Age(Entry& entry, std::uint64_t version) const;
   void MindOutage(Entry& entry, Instant now) const;

@@ -73,9 +73,9 @@ class RegionalModel {
   }
 
   // The updates that would be limited if they came now. It may come during a pass.
-  [[nodiscard]] std::vector<bool> FindSuspects(std::span<const SiteUpdate> updates,
+  [[nodiscard]] std::vector<bool> FindSuspects(std::span<const SiteUpdate> updates, Duration round,
                                                Instant now) const {
-    return delta_.FindSuspects(updates, now);
+    return delta_.FindSuspects(updates, round, now);
   }
 
   [[nodiscard]] double open_steps() const { return delta_.counted_steps(); }

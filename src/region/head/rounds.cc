@@ -218,7 +218,7 @@ std::optional<Instant> Rounds::call_time(SiteId site, const Seat& seat) const {
   // Such a round never gets to the time of a quick site's call.
   if (cut_short_ && round == round_) return last_close_;
   if (gapless()) return last_close_;
-  const Instant due = round == round_ ? deadline() : deadline() + std::max(length(), upload_);
+  const Instant due = round == round_ ? deadline() : deadline() + period();
   const Duration slower_by = std::max(upload_, seat.upload.value_or(upload_)) - upload_;
   return due - seat.step.value_or(typical_step_) - slower_by;
 }

@@ -1,6 +1,7 @@
 // When sites are called, when they may upload and when a round closes. A pure state machine.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -91,6 +92,8 @@ class Rounds {
   // Positive, also before any site has said how long its steps take.
   [[nodiscard]] Duration typical_step() const;
   [[nodiscard]] Duration length() const;  // Of a round.
+  // From one deadline to the next, which is longer if uploads are.
+  [[nodiscard]] Duration period() const { return std::max(length(), upload_); }
 
  private:
   enum class Stage { kIdle, kCalled, kQueued, kUploading };

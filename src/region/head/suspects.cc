@@ -10,7 +10,7 @@ std::vector<SiteUpdate> Suspects::Sift(std::span<const SiteId> sites,
   all.insert(all.end(), sites.begin(), sites.end());
   std::ranges::move(updates, std::back_inserter(updates_));
   updates = std::exchange(updates_, {});
-  const std::vector<bool> is_suspect = model_.FindSuspects(updates, now);
+  const std::vector<bool> is_suspect = model_.FindSuspects(updates, rounds_.period(), now);
   std::vector<SiteUpdate> passed;
   for (std::size_t index = 0; index < all.size(); ++index) {
     if (is_suspect[index] && rounds_.Hold(all[index])) {
