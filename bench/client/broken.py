@@ -3,7 +3,7 @@
     PYTHONPATH=lab:python:tests/python python bench/client/broken.py [CASE...]
 
 A case is some settings with commas between them, as in `odd=flip,who=region,rows=2`. The odd sites
-are the last one, or the last region. They differ from step `at` until step `until`.
+are the last `site`, `pair` or `region`. They differ from step `at` until step `until`.
 """
 
 import argparse
@@ -35,6 +35,8 @@ class Case:
     rows: int = 8
     width: int = 64
     rate: float = 0.004
+    momentum: float = 0.9
+    slower: int = 1  # The odd sites make one step in so many, throughout.
     steps: int = 400
     at: int = 100
     until: int = 10**9
@@ -93,6 +95,7 @@ class Transformer(nn.Module):
 class Member:
     def __init__(self, case: Case, run: LocalRun, region: str, name: str, is_odd: bool) -> None:
         self.case, self.name, self.odd = case, name, case.odd if is_odd else "none"
+        self.slower = case.slower if is_odd else 1
         self.model = Transformer(case.width)
         hidden = [each for each in self.model.layers.parameters() if each.ndim == 2]
         hidden *= self.odd == "muon"
@@ -100,7 +103,9 @@ class Member:
         self.optimizers: list[torch.optim.Optimizer] = [
             torch.optim.SGD(rest, 25 * case.rate, 0.9)
             if self.odd == "sgd"
-            else torch.optim.AdamW(rest, case.rate, (0.9, 0.95), weight_decay=0.1, fused=True)
+            else torch.optim.AdamW(
+                rest, case.rate, (case.momentum, 0.95), weight_decay=0.1, fused=True
+            )
         ]
         if hidden:
             muon = torch.optim.Muon(hidden, 2 * case.rate, 0.05, adjust_lr_fn="match_rms_adamw")
@@ -112,7 +117,7 @@ class Member:
     def step(self, step: int) -> None:
         case = self.case
         odd = self.odd if case.at <= step < case.until else "none"
-        if (self.odd == "late" and step < case.at) or (odd == "slow" and step % 6):
+        if (self.odd == "late" and step < case.at) or step % (6 if odd == "slow" else self.slower):
             return
         rows = {"small": 1, "ramp": 1 << abs(step - case.at) // 60}.get(odd, case.rows)
         text = text_of(
@@ -148,7 +153,7 @@ def measure(case: Case, folder: Path) -> dict[str, object]:
     torch.manual_seed(case.seed)
     regions = dict(zip("abcdefgh", map(int, case.sites.split("+")), strict=False))
     names = [f"{region}{number}" for region, count in regions.items() for number in range(count)]
-    odd = names[-1] if case.who == "site" else names[-1][0]
+    odd = tuple({"site": names[-1:], "pair": names[-2:], "region": [names[-1][0]]}[case.who])
     beat = f"beat = {case.version_steps * case.step_s}"
     versions: list[int] = []
     agreements: dict[str, list[float]] = {name: [] for name in names}
@@ -164,7 +169,9 @@ def measure(case: Case, folder: Path) -> dict[str, object]:
                     agreements[site["name"]].append(round(site.get("agreement") or 0, 2))
             time.sleep(max(0, due - time.monotonic()))
     spans = {each.name: sorted(each.refused_at.values()) for each in members if each.refused_at}
+    text = text_of(case.text)
     return {
+        "loss": round(members[0].model(text.unfold(0, LENGTH + 1, len(text) // 500)).item(), 3),
         "odd in versions": [versions[case.at], versions[: case.until][-1]],
         "quarantined in versions": {name: [span[0], span[-1]] for name, span in spans.items()},
         "agreement": {name: agreements[name] for name in (names[0], names[-1])},

@@ -199,6 +199,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The end of a `Pool` dropped the last work of its tasks](pool-kills-its-sites.md)
 - [SAM with gradient accumulation is stopped as training with no optimizer, now only in 16 bits](probes-are-taken-for-training.md)
 - [A site that joins just after another has left got older buffers](quick-join-gets-old-buffers.md)
+- [A quick site among slow ones was held as if it ended an outage](quick-site-is-held.md)
 - [A quick site among slow ones got no work in](quick-site-is-never-called.md)
 - [One quick step gave a site half of the say](quick-step-takes-the-say.md)
 - [Three crashes of one rank stopped its site for good](rank-crashes-stop-site.md)
@@ -302,6 +303,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [After a hub's reboot, one site's slow uplink held up its region](slow-giver-stalls-region.md)
 - [`Join` started over for ever on a slow link](slow-link-never-joins.md)
 - [Three hubs that caught up at once took over 30 s to rejoin](slow-rejoin-of-several-hubs.md)
+- [A sound slow site was quarantined](slow-site-is-quarantined.md)
 - [Slow first steps hid a miscount](slow-start-hides-a-miscount.md)
 - [Slow weights from before the join pulled the run back](slow-weights-from-before-the-join.md)
 - [Some small tensors got none of their work](small-tensors-lose-their-work.md)
@@ -402,6 +404,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A worker that had stepped in an executor's thread never ended](worker-with-executor-hangs.md)
 - [One wrong checkpoint on two replicas kept a restore from being undone](wrong-checkpoint-blocks-undo.md)
 - [`credentials` called another run's file valid](wrong-credential-is-valid.md)
+- [A wrong sign that begins late can escape the quarantine (open)](wrong-sign-is-missed.md)
 - [A restart in a run's first rounds could be told that the run was new](young-run-looks-new.md)
 - [Weight decay inside ZeRO was reported by AdamW's rule](zero-hides-its-decay.md)
 - [After one NaN, a ZeRO site never contributed again](zero-optimizer-stays-nan.md)

@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::array kAll{Stint::kNeighbours, Stint::kTurns, Stint::kOtherRegions};
 
-// The recent stints cover at least so much.
+// The recent stints cover at least so much of the site's own work.
 constexpr double kRecentSteps = 28;
 constexpr std::size_t kRecentStints = 4;
 constexpr double kPastStints = 50;
@@ -112,7 +112,8 @@ bool Evidence::is_low() const {
 void Evidence::Add(Stint stint) {
   stint_steps_ = stints_.empty() ? 0 : stint.step - stints_.back().step;
   stints_.push_back(std::move(stint));
-  while (stints_.size() > kRecentStints && stints_.back().step - stints_[1].step >= kRecentSteps) {
+  while (stints_.size() > kRecentStints &&
+         stints_.back().own_step - stints_[1].own_step >= kRecentSteps) {
     for (const auto with : kAll) {
       const std::optional<Reading>& old = stints_.front().readings.at(with);
       if (old) past_.at(with).Add(old->own, old->peers * stints_.front().handicap);
@@ -138,7 +139,7 @@ std::optional<Reading> Evidence::Mean(Stint::With with, bool of_squares) const {
 
 bool Evidence::full() const {
   return stints_.size() >= kRecentStints &&
-         stints_.back().step - stints_.front().step >= kRecentSteps;
+         stints_.back().own_step - stints_.front().own_step >= kRecentSteps;
 }
 
 // Whether its stints agree with each other for longer than momentum explains.
@@ -148,7 +149,7 @@ bool Evidence::HoldsCourse() const {
   for (auto later = stints_.begin(); later != stints_.end(); ++later) {
     for (auto earlier = stints_.begin(); earlier != later; ++earlier, ++pairs) {
       excess += later->direction.AgreementWith(earlier->direction).value_or(1) -
-                std::pow(kMomentum, later->step - earlier->step);
+                std::pow(kMomentum, later->own_step - earlier->own_step);
     }
   }
   return excess > kBeyondMomentum * pairs;

@@ -33,8 +33,9 @@ struct Stint {
 
   Direction direction;
   double step = 0;            // The region's, when it ended.
+  double own_step = 0;        // The site's.
   std::uint64_t version = 0;  // Counts the other regions' work that has come.
-  // Below 1 if the site's batches are smaller than its peers', which makes them agree less.
+  // Below 1 if the site has smaller batches or far slower steps than its peers, and so agrees less.
   double handicap = 1;
   // The share of the region's tokens from sites that hardly agree with their neighbours.
   double dissent = 1;
@@ -89,7 +90,7 @@ class Evidence {
   };
 
   std::deque<Stint> stints_;  // The recent ones, oldest first.
-  double stint_steps_ = 0;    // From the last but one to the last.
+  double stint_steps_ = 0;    // The region's, from the last but one to the last.
   std::array<Past, Stint::kComparisons> past_{};
   Streak against_neighbours_;
   Streak against_regions_;

@@ -22,6 +22,11 @@ double Midmean(std::vector<double> values) {
          static_cast<double>(std::ssize(values) - 2 * outer);
 }
 
+// Below 1 for a site with under half of its peers' pace, which no jitter explains.
+double PaceBeside(double steps_s, double peers_steps_s) {
+  return 2 * steps_s < peers_steps_s ? 2 * steps_s / peers_steps_s : 1;
+}
+
 }  // namespace
 
 // The sites that all others are compared with.
@@ -73,6 +78,12 @@ class Jury::Panel {
     return figures;
   }
 
+  // Zero if there is no other witness.
+  [[nodiscard]] double UsualBeside(const Party& party, double Party::*figure) const {
+    const std::vector<double> figures = Beside(party, figure);
+    return figures.empty() ? 0 : Midmean(figures);
+  }
+
  private:
   struct Pair {
     const Party* one;
@@ -85,37 +96,39 @@ class Jury::Panel {
 };
 
 void Jury::Hear(const std::string& site, const Swatch& swatch, double steps, double tokens,
-                bool is_new) {
+                double steps_s, bool is_new) {
   if (swatch.empty() || steps == 0) return;
   Site& known = sites_.try_emplace(site, is_new).first->second;
   known.sum.resize(swatch.size());
   std::ranges::transform(known.sum, swatch, known.sum.begin(), std::plus());
   known.steps += steps;
   known.tokens += tokens;
+  known.steps_s = steps_s;
+  known.own_step += steps;
+  known.heard_at = step_;
+  round_.push_back(known.steps);
 }
 
 void Jury::Hear(const ForeignWork& work) {
   if (work.swatch.empty()) return;
   foreign_direction_ = Direction(work.swatch);
-  foreign_ = {.agreement = work.agreement, .step_tokens = work.step_tokens};
+  foreign_ = {
+      .agreement = work.agreement, .step_tokens = work.step_tokens, .steps_s = work.steps_s};
   foreign_step_ = step_;
   ++versions_;
 }
 
 std::vector<Jury::Finding> Jury::Review(
     const std::function<Standing(const std::string&)>& standing) {
-  std::vector<double> steps;
-  for (const auto& [name, site] : sites_) {
-    if (site.steps > 0) steps.push_back(site.steps);
-  }
+  const std::vector<double> steps = std::exchange(round_, {});
   if (steps.empty() || Midmean(steps) < kStintSteps - 0.5) return {};
   if (step_ - foreign_step_ > kForeignWorkLastsSteps) foreign_direction_ = {};
-  step_ += Midmean(steps);
 
   std::vector<Party> parties;
   for (auto& [name, site] : sites_) {
-    if (site.steps > 0) parties.push_back(EndStint(name, site, standing(name)));
+    if (site.heard_at == step_) parties.push_back(PartyOf(name, site, standing(name)));
   }
+  step_ += Midmean(steps);
   const Panel panel(parties);
   const std::vector<double> foreign = panel.Beside(Party(), &Party::foreign);
   foreign_agreement_ = foreign.empty() ? std::nullopt : std::optional(Midmean(foreign));
@@ -132,18 +145,15 @@ std::vector<Jury::Finding> Jury::Review(
 
   std::vector<Finding> findings;
   for (const Party& party : parties) {
+    // One or two steps agree and disagree by luck, so a slow site's stint stays open.
+    const double pace = PaceBeside(party.steps_s, panel.UsualBeside(party, &Party::steps_s));
+    if (pace < 1 && party.site->steps < kStintSteps) continue;
     Stint& stint = stints[&party - parties.data()];
     if (tokens > 0) stint.dissent = dissenting / tokens;
-    if (party.standing == Standing::kBroken) {
-      if (party.evidence->Clears(std::move(stint))) findings.push_back({*party.name, Fault::kNone});
-      continue;
-    }
-    const Fault fault = party.evidence->Accuses(std::move(stint));
-    if (fault != Fault::kNone && party.standing == Standing::kCounts)
-      findings.push_back({*party.name, fault});
+    if (auto finding = EndStint(party, std::move(stint))) findings.push_back(*std::move(finding));
   }
   std::erase_if(sites_, [this](const auto& each) {
-    return step_ - each.second.last_step > kSiteIsForgottenAfterSteps;
+    return step_ - each.second.heard_at > kSiteIsForgottenAfterSteps;
   });
   return findings;
 }
@@ -153,26 +163,46 @@ const Evidence* Jury::EvidenceOn(const std::string& site) const {
   return found == sites_.end() ? nullptr : &found->second.evidence;
 }
 
-Jury::Party Jury::EndStint(const std::string& name, Site& site, Standing standing) const {
-  if (std::exchange(site.standing, standing) != standing) site.evidence.Reopen();
-  const Direction direction(std::exchange(site.sum, {}));
-  Party party{&name, &site.evidence, standing, {direction}, site.tokens, site.tokens / site.steps};
-  party.foreign = direction.AgreementWith(foreign_direction_);
-  party.directions[Stint::kTurns] = direction.Since(std::exchange(site.last, direction));
+Jury::Party Jury::PartyOf(const std::string& name, Site& site, Standing standing) const {
+  const Direction direction(site.sum);
+  return {.name = &name,
+          .site = &site,
+          .standing = standing,
+          .directions = {direction, direction.Since(site.last)},
+          .tokens = site.tokens,
+          .step_tokens = site.tokens / site.steps,
+          .steps_s = site.steps_s,
+          .foreign = direction.AgreementWith(foreign_direction_)};
+}
+
+std::optional<Jury::Finding> Jury::EndStint(const Party& party, Stint stint) {
+  Site& site = *party.site;
+  site.sum.clear();
   site.steps = site.tokens = 0;
-  site.last_step = step_;
-  return party;
+  site.last = stint.direction;
+  if (std::exchange(site.standing, party.standing) != party.standing) site.evidence.Reopen();
+  if (party.standing == Standing::kBroken) {
+    if (!site.evidence.Clears(std::move(stint))) return std::nullopt;
+    return Finding{*party.name, Fault::kNone};
+  }
+  const Fault fault = site.evidence.Accuses(std::move(stint));
+  if (fault == Fault::kNone || party.standing != Standing::kCounts) return std::nullopt;
+  return Finding{*party.name, fault};
 }
 
 Stint Jury::StintOf(const Party& party, const Panel& panel) const {
-  Stint stint{
-      .direction = party.directions[Stint::kNeighbours], .step = step_, .version = versions_};
+  Stint stint{.direction = party.directions[Stint::kNeighbours],
+              .step = step_,
+              .own_step = party.site->own_step,
+              .version = versions_};
   for (const auto with : {Stint::kNeighbours, Stint::kTurns}) {
     stint.readings.at(with) = panel.Compare(party, with);
   }
-  const std::vector<double> batches = panel.Beside(party, &Party::step_tokens);
-  const double usual = std::max(foreign_.step_tokens, batches.empty() ? 0 : Midmean(batches));
-  if (party.step_tokens < usual) stint.handicap = std::sqrt(party.step_tokens / usual);
+  const double batch =
+      std::max(foreign_.step_tokens, panel.UsualBeside(party, &Party::step_tokens));
+  const double steps_s = std::max(foreign_.steps_s, panel.UsualBeside(party, &Party::steps_s));
+  stint.handicap = std::sqrt(PaceBeside(party.steps_s, steps_s));
+  if (party.step_tokens < batch) stint.handicap *= std::sqrt(party.step_tokens / batch);
   if (!party.foreign) return stint;
   stint.readings[Stint::kOtherRegions] = {*party.foreign, foreign_.agreement,
                                           stint.direction.chance()};

@@ -29,7 +29,7 @@ class Jury {
 
   // Takes one update. `is_new` if no version has work of the site.
   void Hear(const std::string& site, const Swatch& swatch, double steps, double tokens,
-            bool is_new);
+            double steps_s, bool is_new);
   void Hear(const ForeignWork& work);
   // Call after each round.
   std::vector<Finding> Review(const std::function<Standing(const std::string&)>& standing);
@@ -47,18 +47,21 @@ class Jury {
     double steps = 0;
     double tokens = 0;
     Direction last;  // Of the stint before.
-    double last_step = 0;
+    double steps_s = 0;
+    double own_step = 0;
+    double heard_at = 0;                    // The region's step.
     Standing standing = Standing::kCounts;  // In its last stint.
     Evidence evidence;
   };
-  // A site whose stint has just ended.
+  // A site that has worked in the region's last stint.
   struct Party {
     const std::string* name = nullptr;
-    Evidence* evidence = nullptr;
+    Site* site = nullptr;
     Standing standing = Standing::kCounts;
     std::array<Direction, 2> directions;  // By Stint::With.
     double tokens = 0;
     double step_tokens = 0;
+    double steps_s = 0;
     std::optional<double> foreign;
 
     [[nodiscard]] bool counts() const {
@@ -67,10 +70,12 @@ class Jury {
   };
   class Panel;
 
-  Party EndStint(const std::string& name, Site& site, Standing standing) const;
+  Party PartyOf(const std::string& name, Site& site, Standing standing) const;
+  static std::optional<Finding> EndStint(const Party& party, Stint stint);
   [[nodiscard]] Stint StintOf(const Party& party, const Panel& panel) const;
 
   std::map<std::string, Site> sites_;
+  std::vector<double> round_;  // The steps in the open stint of each site that it has heard.
   double step_ = 0;
   Direction foreign_direction_;
   ForeignWork foreign_;  // Without its swatch.

@@ -21,7 +21,8 @@ struct ForeignWork {
   Swatch swatch;  // Empty if that isn't known.
   // What two or more of them, with most of the version's shares, at least have with the rest.
   double agreement = -1;
-  double step_tokens = 0;  // Of their typical site.
+  double step_tokens = 0;  // These two are of their typical site.
+  double steps_s = 0;
 };
 
 class SwatchPlan {

@@ -17,6 +17,7 @@ ForeignWork WorkOf(const std::vector<std::pair<float, float>>& regions) {
     judgement.set_applied(true);
     judgement.set_share(share);
     judgement.mutable_tally()->set_agreement(agreement);
+    judgement.mutable_tally()->set_steps_s(8 * share);
   }
   return ForeignWorkIn(manifest, 0, Swatch(128, 3), {{{0, 1, 1}, Swatch(128, 2)}});
 }
@@ -24,6 +25,10 @@ ForeignWork WorkOf(const std::vector<std::pair<float, float>>& regions) {
 TEST(OtherRegions, TheirWorkIsTheStepWithoutTheRegionsOwnShare) {
   EXPECT_EQ(WorkOf({{0.25, 0}, {0.75, 0}}).swatch, Swatch(128, 2.5));
   EXPECT_TRUE(WorkOf({{1, 0}}).swatch.empty());
+}
+
+TEST(OtherRegions, TheirPaceLeavesOutTheRegionsOwn) {
+  EXPECT_EQ(WorkOf({{0.25, 0}, {0.75, 0}}).steps_s, 6);
 }
 
 TEST(OtherRegions, OnlyTwoOrMoreWithMostOfTheSharesAreWitnesses) {

@@ -28,15 +28,21 @@ class Trial {
     float offset = 0;
     double tokens = 1000;
     Range moves{0, kValues};
+    float momentum = 0.8F;  // From one update to the next.
+    double steps = 2;       // In an update,
+    int rounds = 1;         // which takes so long.
   };
 
   explicit Trial(std::size_t count) : sites(count), momenta_(count, Swatch(kValues)) {}
 
   void Run(int steps) {
     for (int step = 0; step < steps; step += 2) {
-      for (std::size_t site = 0; site < sites.size(); ++site) TwoSteps(site);
+      ++round_;
+      for (std::size_t site = 0; site < sites.size(); ++site) {
+        if (round_ % sites[site].rounds == 0) Update(site);
+      }
       if (others_agree && step % 4 == 0) {
-        ForeignWork work{Noise(), *others_agree};
+        ForeignWork work{.swatch = Noise(), .agreement = *others_agree, .steps_s = others_steps_s};
         for (std::size_t at = 0; at < kValues; ++at) work.swatch[at] += 0.5F * common_[at];
         jury.Hear(work);
       }
@@ -52,6 +58,7 @@ class Trial {
 
   std::vector<Site> sites;
   std::optional<double> others_agree;  // Empty if the run has one region.
+  double others_steps_s = 2;           // A round takes a second.
   bool are_new = true;
   Jury jury;
   std::map<std::string, Fault> broken;
@@ -65,17 +72,19 @@ class Trial {
     return noise;
   }
 
-  void TwoSteps(std::size_t number) {
+  void Update(std::size_t number) {
     const Site& site = sites[number];
     const Swatch noise = Noise();
     for (std::size_t at = site.moves.first; at < site.moves.end(); ++at) {
       float& momentum = momenta_[number][at];
-      momentum = 0.8F * momentum + 0.7F * site.noise * noise[at] + site.common * common_[at] +
-                 site.own * other_[at] + site.offset;
+      momentum = site.momentum * momentum + 0.7F * site.noise * noise[at] +
+                 site.common * common_[at] + site.own * other_[at] + site.offset;
     }
-    jury.Hear(std::to_string(number), momenta_[number], 2, 2 * site.tokens, are_new);
+    jury.Hear(std::to_string(number), momenta_[number], site.steps, site.steps * site.tokens,
+              site.steps / site.rounds, are_new);
   }
 
+  int round_ = 0;
   std::mt19937 dice_{1};
   Swatch common_ = Noise();
   Swatch other_ = Noise();
@@ -141,6 +150,58 @@ TEST(Jury, SoundSitesThatHardlyAgreeKeepTheirShare) {
     EXPECT_EQ(trial.jury.EvidenceOn("0")->is_low(), site.own > 0);
     EXPECT_FALSE(trial.jury.EvidenceOn("1")->is_low());
   }
+}
+
+// Its gradients are of weights that its peers left long ago.
+TEST(Jury, ASlowSiteThatHardlyAgreesIsNotTakenForNoise) {
+  Trial trial(3);
+  trial.sites[0] = {.common = 0.005F, .momentum = 0, .steps = 1, .rounds = 15};
+  trial.sites[1].common = trial.sites[2].common = 0.1F;
+  trial.Run(1200);
+  EXPECT_EQ(trial.findings, 0);
+}
+
+TEST(Jury, ASlowRegionThatHardlyAgreesIsNotTakenForNoise) {
+  Trial trial(1);
+  trial.others_agree = 0.15;
+  trial.others_steps_s = 60;
+  trial.sites[0].common = 0.002F;
+  trial.Run(200);
+  EXPECT_EQ(trial.findings, 0);
+}
+
+TEST(Jury, ThreeStepsOfASlowSiteShowNoWrongSign) {
+  Trial trial(3);
+  trial.sites[0] = {.momentum = 0, .steps = 1, .rounds = 4};
+  for (int step = 0; step < 40; ++step) {
+    trial.sites[0].common = step % 8 < 5 ? 0.4F : -0.4F;
+    trial.Run(8);
+  }
+  EXPECT_EQ(trial.findings, 0);
+}
+
+TEST(Jury, ASlowBrokenSiteIsFoundAndReleasedInAsManyOfItsOwnSteps) {
+  for (const auto& [common, fault] : {std::pair(-0.3F, Fault::kOpposite), {0, Fault::kNoise}}) {
+    Trial trial(3);
+    trial.sites[0].rounds = 4;
+    trial.sites[0].common = common;
+    trial.Run(4 * 60);
+    EXPECT_THAT(trial.broken, ElementsAre(Pair("0", fault)));
+    trial.sites[0] = {.rounds = 4};
+    trial.Run(4 * 80);
+    EXPECT_THAT(trial.broken, IsEmpty());
+  }
+}
+
+TEST(Jury, SitesThatLeftInTheMiddleOfAStintDoNotEndTheReviews) {
+  Trial trial(3);
+  trial.others_agree = 0.25;
+  trial.sites[0].common = 0;
+  trial.Run(62);
+  ASSERT_EQ(trial.broken.size(), 1U);
+  trial.sites = {Trial::Site()};
+  trial.Run(80);
+  EXPECT_THAT(trial.broken, IsEmpty());
 }
 
 TEST(Jury, NobodyIsFoundWithoutWitnessesThatAgree) {

@@ -20,12 +20,14 @@ ForeignWork ForeignWorkIn(const proto::Manifest& manifest, RegionId self, Swatch
   ForeignWork work{.swatch = std::move(step)};
   std::vector<const proto::Judgement*> witnesses;
   std::vector<double> batches;
+  std::vector<double> paces;
   double shares = 0;
   for (const proto::Judgement& judgement : manifest.judgements()) {
     if (!judgement.applied()) continue;
     shares += judgement.share();
     if (judgement.delta().region() != self) {
       batches.push_back(judgement.tally().step_tokens());
+      paces.push_back(judgement.tally().steps_s());
       if (judgement.tally().has_agreement() && judgement.tally().agreement() >= -1)
         witnesses.push_back(&judgement);
       continue;
@@ -36,6 +38,7 @@ ForeignWork ForeignWorkIn(const proto::Manifest& manifest, RegionId self, Swatch
   }
   if (batches.empty()) return {};
   work.step_tokens = LowerMedian(std::move(batches));
+  work.steps_s = LowerMedian(std::move(paces));
   std::ranges::sort(witnesses, std::greater(),
                     [](const auto* one) { return one->tally().agreement(); });
   double heard = 0;

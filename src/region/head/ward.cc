@@ -52,7 +52,7 @@ void Ward::Hear(std::span<const SiteUpdate> updates, const Books* books) {
   for (const SiteUpdate& update : updates) {
     if (!update.squares.finite) continue;
     jury_.Hear(update.site, JoinPatches(update.squares.patches), static_cast<double>(update.steps),
-               static_cast<double>(update.tokens),
+               static_cast<double>(update.tokens), 1 / update.step_s,
                books != nullptr && books->AccountOf(update.site).applied_steps == 0);
   }
 }
