@@ -7,8 +7,16 @@
 **Cause.** A scheduler's state has a note of its lead, with the `start` that it followed. A note with another `start` was treated like no note.
 The scheduler then looked like one that was trained before it joined the run, and so kept its count as a lead.
 
-**Fix.** A note with another `start` shows that the count belongs to another phase. Such a scheduler gets no lead, and is replayed from its step 0, as after a rewind.
-The rule is in `catch_up`, so it also serves loops without a Trainer. A checkpoint from outside any run has no note, and keeps its lead.
-A warning in the manual came first, and left the wrong result in place.
+**What failed.** A warning in the manual came first, and left the wrong result in place.
+The first fix, 2c07e22c, gave no lead to a scheduler whose own note had another `start`. It was tested only with a Trainer, and missed two cases:
 
-**Test.** `test_a_second_phase_makes_all_its_steps_from_a_checkpoint_of_the_first` checks the rate of every step.
+- The schedulers of Megatron and DeepSpeed have no note, nor has one that `torch.distributed.checkpoint` loads. Their notes are in the site's state, which was searched only for the new `start`.
+  An anneal of 20 steps still made 10 steps from step 10. From step 30 it made none, with no error.
+- A scheduler was replayed only if its count was past the new phase's step. A late site at the same count made one step at the old rate.
+  If the scheduler builds on its last rate, all later rates were wrong too.
+
+**Fix.** `catch_up` asks one question for every kind of scheduler, `is_of_another_phase`, and then puts the scheduler back to its step 0.
+The answer comes from the scheduler's note, or else from the site's state. Without either, a `start` above 0 is enough, since a loop may not have saved the site's state.
+A checkpoint from outside any run still keeps its lead in a first phase.
+
+**Tests.** `test_phases.py` checks the rate of every step. `stacks/anneals.py` does so with the real schedulers of Megatron and DeepSpeed, and `test_trainer.py` with a Trainer.

@@ -42,11 +42,23 @@ class Schedule(Protocol):
     def note(self, lead: Lead) -> None:
         """It is saved with the schedule."""
 
+    def start_again(self) -> None:
+        """Goes to its step 0, and sets that step's rate."""
+
 
 def note_of(schedule: Schedule, length: int, start: int, saved: Sequence[Lead]) -> Lead | None:
     """`saved` are in the site's state. A distributed checkpoint gives a new schedule no note."""
     alike = [each for each in saved if (each.length, each.start) == (length, start)]
     return schedule.noted or (alike[0] if len({each.ahead for each in alike}) == 1 else None)
+
+
+def is_of_another_phase(schedule: Schedule, start: int, saved: Sequence[Lead]) -> bool:
+    """Whether it counted its steps from another start.
+
+    Only a run's first phase goes on from steps made outside the run. So a later one needs no note.
+    """
+    starts = {each.start for each in ([schedule.noted] if schedule.noted else saved)}
+    return (start not in starts if starts else start > 0) and schedule.step > 0
 
 
 def lead_of(
@@ -56,8 +68,6 @@ def lead_of(
     if not schedule or not schedule.step:
         return 0
     noted = note_of(schedule, length, start, saved)
-    if noted and noted.start != start:  # Its steps were those of another phase.
-        return 0
     # Unless the run has gone back, a note from further on is another run's.
     if noted and noted.length == length and (noted.run <= now.run or now.rewinds):
         return noted.ahead

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, SupportsFloat, SupportsIndex
 
 from headwater import _native
 from headwater.batches import digest_of
-from headwater.clock import Clock, Lead, Reading, Schedule, lead_of, note_of
+from headwater.clock import Clock, Lead, Reading, Schedule, is_of_another_phase, lead_of, note_of
 from headwater.data import Data, check_count
 from headwater.ending import Ending, cancelled_at_exit
 from headwater.errors import HeadwaterError, UnavailableError
@@ -345,6 +345,8 @@ class Site:
         each = 1 if tokens is None else self._tokens / max(1, self._steps)
         own, judged = each * self._steps, each * self._pump.judged_steps
         now = Reading(run - start, own, judged, progress.rewinds)
+        if schedule and is_of_another_phase(schedule, start, self._settings.leads):
+            schedule.start_again()
         key = schedule, steps, tokens, start
         if key not in self._clocks:
             lead = lead_of(schedule, now, length, start, self._settings.leads)

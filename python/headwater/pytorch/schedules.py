@@ -47,9 +47,7 @@ class Schedulers:
         return next((Lead(*note) for note in notes if note), None)
 
     def note(self, lead: Lead) -> None:
-        if (earlier := self.noted) and lead.start != earlier.start:
-            self._run_went_back = True  # A new phase counts from 0 again.
-        elif earlier and lead.ahead == earlier.ahead:
+        if (earlier := self.noted) and lead.ahead == earlier.ahead:
             # A run from a backup may count as many rewinds as the old run came to.
             self._run_went_back |= lead.rewinds != earlier.rewinds or lead.run < earlier.run
         for each, _ in self._each:
@@ -60,7 +58,7 @@ class Schedulers:
         with warnings.catch_warnings():
             warnings.filterwarnings("ignore", "Detected call of `lr_scheduler.step")
             if self._run_went_back and min(self.step, self._undo_step) > step:
-                self._start_again()
+                self.start_again()
             elif self.step > max(step, self._undo_step):
                 _restore(self._undo + self._undo_groups + self._changes_by_loop())
             for scheduler, stride in self._each:
@@ -69,8 +67,9 @@ class Schedulers:
         self._undo, self._undo_groups = self._state()
         self._undo_step = self.step
 
-    def _start_again(self) -> None:
+    def start_again(self) -> None:
         self._run_went_back = False
+        self._undo_step = math.inf
         groups = _groups_of(self._all_parts())
         _restore([(group, {"lr": group.get("initial_lr", group["lr"])}) for group in groups])
         for scheduler, _ in self._each:
@@ -122,13 +121,15 @@ class Schedulers:
 class Computed(ABC):
     """A scheduler that computes all from its count, and so can be put at any step."""
 
-    noted = None  # The site's state has its lead.
-
     def __init__(self, scheduler: Any) -> None:
         self.key = scheduler
+        self.noted: Lead | None = None  # Only the site's state saves it.
 
-    def note(self, lead: Lead) -> None:  # noqa: B027
-        pass
+    def note(self, lead: Lead) -> None:
+        self.noted = lead
+
+    def start_again(self) -> None:
+        self.move_to(0)
 
     @property
     @abstractmethod

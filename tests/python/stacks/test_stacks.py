@@ -36,6 +36,10 @@ def test_the_two_stacks_share_a_run_and_other_models_and_settings_are_known():
     assert "passed" in launch(HERE / "odd_models.py", ranks=2)
 
 
+def test_an_anneal_makes_all_its_steps_from_a_checkpoint_of_the_first_phase():
+    assert "passed" in launch(HERE / "anneals.py", ranks=1)
+
+
 def test_a_megatron_job_moves_in_and_its_export_loads_in_transformers(tmp_path):
     """A site with another split and no checkpoint goes on with it, on the default settings."""
     launch(EXAMPLE / "tiny_gpt.py", "30", tmp_path / "saved", ranks=2)
