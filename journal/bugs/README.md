@@ -282,6 +282,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A save right after a sparse model's load made that load pass as work](save-hides-a-load.md)
 - [The documented way to start from a Pythia or a Mixtral failed](saved-folder-is-refused.md)
 - [`catch_up` ran a scheduler that stops counting to a rate of zero](scheduler-runs-away.md)
+- [A sealed delta hides an outage from its region's prediction (open)](sealed-delta-hides-an-outage.md)
 - [A second `leave` confirmed work that was in no version](second-leave-succeeds.md)
 - [The work of a second outage was applied with momentum (partly the rule's nature)](second-outage-gets-momentum.md)
 - [After FSDP2's usual load, a site sent only zeros](sharded-assign-loses-work.md)

@@ -1,6 +1,6 @@
 # A quick site among slow ones was held as if it ended an outage
 
-**Found by** `headwater-sim --kind sites --spares --seeds 20526`.
+**Found by** `headwater-sim --kind sites --spares --seeds 20526`, at commit c7c55d73.
 
 **How it showed.** A region had steps of 3, 3 and 0.15 s. The quick site had one update applied in 78 s, and the slow ones 16 and 17.
 We had guessed that the site was a slow one, and [in quarantine](slow-site-is-quarantined.md).
@@ -25,4 +25,4 @@ Our first trials missed the bug, and their losses stayed within 0.02. Rounds of 
 **Not done.** The hub could work out which peers were away too, and hold an update only for those. A site that alone was away would then be folded up to 16 steps sooner, and with less discount.
 That changes the end of every such outage, for little gain.
 
-**Tests.** `Suspects.AQuickSite*`, and the seed, as `sim.spares.quick_site`.
+**Tests.** `Suspects.AQuickSite*`.

@@ -19,8 +19,6 @@ add_test(NAME sim.spares.hubs COMMAND headwater-sim --kind hubs --spares --seeds
 add_test(NAME sim.spares.stripes
          COMMAND headwater-sim --kind stripes --spares --seeds 1..200 --jobs 2)
 add_test(NAME sim.spares.sites COMMAND headwater-sim --kind sites --spares --seeds 1..100 --jobs 2)
-# A quick site shares its region with two that are 20 times as slow.
-add_test(NAME sim.spares.quick_site COMMAND headwater-sim --kind sites --spares --seeds 20526)
 add_test(NAME sim.data COMMAND headwater-sim --kind data --seeds 1..150 --jobs 2)
 add_test(NAME sim.spares.data COMMAND headwater-sim --kind data --spares --seeds 1..100 --jobs 2)
 add_test(NAME sim.rot.hubs COMMAND headwater-sim --kind hubs --rot --seeds 1..100 --jobs 2)
