@@ -134,15 +134,30 @@ def test_a_backup_goes_on_at_a_spare_that_takes_over(tmp_path, stripe, fault):
         assert finish_backup(hub, tmp_path / "backups") == version
 
 
+def lose_stripe(hub):
+    """Leaves no disk with what north's stripe 1 had. Until a spare starts, the head has a copy."""
+
+    def payloads(disk):
+        return {file.name for file in disk.glob("payloads/*.sealed")}
+
+    lost = payloads(hub.disk(1))
+    assert lost
+    shutil.rmtree(hub.disk(1))
+    shutil.rmtree(hub.disk(0) / "copy-1")
+    eventually(lambda: not any(lost & payloads(hub.disk(1, region)) for region in hub.regions))
+
+
 def test_a_backup_takes_a_newer_version_if_the_spare_lacks_its_own(tmp_path):
     with SufferingHub(tmp_path / "run", stripes=2, spares=1) as hub:
         hub.edit("[hub]\n", "[hub]\ncheckpoint_every = 4\nhistory = 0\n")
         hub.train(spares=False)
+        hub.logs(0, "its copy of stripe 1 is warm")
         version = begin_crawling_backup(hub, tmp_path / "backups")
         hub.signal(1, signal.SIGKILL)
         output("budget", hub.folder, "--region=north", "--mbit-s=100")
         hub.site("lima", hub.regions[-1])
         hub.advance(hub.regions[-1], 40)
+        lose_stripe(hub)
         hub.serve("north", 2)
         assert finish_backup(hub, tmp_path / "backups") > version
 
