@@ -14,7 +14,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [main-job](main-job.md) | Halvard's job, its scaled copy and what is timed |
 | [stand-in](stand-in.md) | A language model that 96 sites can train on one machine |
 | [baseline](baseline.md) | Commit `2b779bf`, and the target loss that it set |
-| [late-checks](late-checks.md) | Broken sites at full size, panels of 512 rows, and Adagrad on sparse rows |
+| [late-checks](late-checks.md) | Broken sites at full size, panels of 512 rows, and Adagrad on sparse rows. The packages, old runs and sanitizers |
 | [earlier-figures](earlier-figures.md) | What was measured on earlier commits, with the methods |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The main job before and after the fixes of 0.2.0 |
 | [shared-links](shared-links.md) | The main job when a hub's machines share their data centers' links |

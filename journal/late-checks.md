@@ -1,6 +1,6 @@
-# Broken sites at full size, taller panels, and Adagrad
+# Late checks
 
-Three choices rested on small or short runs. This page checks them. None of the checks changed the product.
+Three choices rested on small or short runs. This page checks them, and none of them changed. The last section checks the release.
 
 ## Broken sites in the main job
 
@@ -50,3 +50,44 @@ The figures are final losses, as medians of seeds 141 to 143.
 At each side's best rate, Headwater's loss is 17% higher. Its best rate is the highest that we tried. At the rate that suits synchronous training, its loss is twice as high.
 The codec between regions costs at most 3%, and the plain mean is worse than the default rule at every rate.
 Commit b76baea was not run, so this does not show whether the job has become worse since then.
+
+## Checks of the release
+
+These checks ran on commit c7c55d73, unless a row names another commit.
+
+### Packages
+
+Each package was installed outside the checkout.
+
+| Package | Trial | Result |
+|---|---|---|
+| The wheel, on Python 3.11 | The tutorial | A loss of 1.659 |
+| The wheel, on Python 3.10 and 3.12 | A NumPy site, and an export | Both trained |
+| The lab's wheel, on Python 3.12 | `headwater-lab demo` | Passed |
+| A git URL, at a8164f2f | The tutorial | A loss of 1.723 |
+| The `.deb` | Three hubs and a NumPy site | Trained and exported |
+
+One hub of the `.deb` ran as the user `headwater`, with the service's command and folders. The machine had no systemd, so the unit itself was not started.
+
+### Runs of earlier builds
+
+The programs of b76baea, 98bbdac and 2d58fcf each made four runs of three regions: with one stripe or two, and drained or killed in the middle of training.
+On every hub's disks, the old and the new `verify` gave the same digests and the same tensors. The new hubs kept the old ledger, exported the same tensors, and trained on.
+
+One killed run of b76baea seemed to export other weights, and the mistake was the script's. `verify --json` names the newest version that the hub voted for,
+but `--export` writes the newest that the hub saw chosen. The two exports of that chosen version were equal, byte for byte. The option's help now says which version it writes.
+
+### Sanitizers
+
+Both builds used Clang. They ran the 1,364 C++ tests other than the simulator's, on three busy cores.
+
+| Build | Result |
+|---|---|
+| TSan | Seven tests gave one false report. Protobuf makes an empty set on first use, under a guard that TSan can't see. The set is now made before any thread starts |
+| TSan, at 9d0a7abf | 1,360 tests passed. The slow suites `Pace`, `Outage` and `Checks` were left out |
+| ASan and UBSan | No report. Both cases of `ABurstOfModelsDoesNotEndAConnection` **failed,** since 170 rounds took more than 60 s |
+
+That test takes 4 s under TSan. Under ASan it took 32 to 49 s when it was run again, most likely because that build leaves the block codec unoptimized.
+With `-O1`, the codec had not compiled after six minutes of a core. Without the check of scopes, the test was no faster. So the test can still fail in `make sanitize` on a busy machine.
+
+The simulator's 23 tests were too slow to run in full. `sim.agreement` ran under both builds, and `sim.hubs` under TSan, with no failed seed and only the same false report.
