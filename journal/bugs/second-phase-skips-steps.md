@@ -19,4 +19,10 @@ The first fix, 2c07e22c, gave no lead to a scheduler whose own note had another 
 The answer comes from the scheduler's note, or else from the site's state. Without either, a `start` above 0 is enough, since a loop may not have saved the site's state.
 A checkpoint from outside any run still keeps its lead in a first phase.
 
+**The peak rate.** A Trainer's anneal also kept its checkpoint's peak, 0.01 where the job asked for 0.001. Any resumed Trainer does that, but here a site without a checkpoint would train at another rate than the others.
+The callback runs only after the Trainer has loaded the checkpoint, when the groups' new rates are gone. So it saves `learning_rate` and `start_step`, and a new phase scales the rates by new over old.
+
+**Still open.** A site that joins within milliseconds of a `leave` may get an older version, such as step 3 of 10. Its anneal then stays at step 0 until the run's count reaches `start`.
+Such anneals of 20 steps made 23 or 24.
+
 **Tests.** `test_phases.py` checks the rate of every step. `stacks/anneals.py` does so with the real schedulers of Megatron and DeepSpeed, and `test_trainer.py` with a Trainer.

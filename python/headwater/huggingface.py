@@ -21,6 +21,7 @@ from headwater.errors import HeadwaterError
 from headwater.pytorch import TorchSite, join
 from headwater.pytorch.loaders import LeasedLoader
 from headwater.pytorch.reseeding import reseed_process, reshuffle
+from headwater.pytorch.schedules import scale_rates
 
 # The run's count of a finished job's steps may be a little short of its last step.
 FINISHED_SHARE = 0.95
@@ -72,6 +73,7 @@ class HeadwaterCallback(TrainerCallback):
         self._cleanup = ExitStack()
         self._first_step = 0  # The run's, when this job first began. It picks the seeds.
         self._last_step = 0
+        self._learning_rate = 0.0  # The argument that this phase began with.
         self._resumed_in_epoch: str | None = None  # From this checkpoint, until the first batch.
         self._batches: list[tuple[torch.Tensor, torch.Tensor | int | None]] = []  # Loss, tokens.
         self._counts: dict[str, int | None] = {}  # Of the step, in each unit that it can count.
@@ -91,6 +93,7 @@ class HeadwaterCallback(TrainerCallback):
         self._cleanup.callback(site.close)
 
         self._last_step = state.max_steps
+        self._take_learning_rate(args.learning_rate, saved, given["lr_scheduler"])
         step = self._follow_run(site, given["lr_scheduler"])
         if step >= self._last_step * (1 if state.global_step else FINISHED_SHARE):
             self._cleanup.close()
@@ -144,6 +147,13 @@ class HeadwaterCallback(TrainerCallback):
         with self._cleanup:
             self.site.leave(self._durable_within_s)
 
+    def _take_learning_rate(self, wanted: float, saved: Mapping[str, Any], scheduler: Any) -> None:
+        """A resumed Trainer has the checkpoint's rates. That is right only within one phase."""
+        self._learning_rate = saved.get("learning_rate", wanted)
+        if self._learning_rate and saved.get("start_step", self._start_step) != self._start_step:
+            scale_rates(getattr(scheduler, "scheduler", scheduler), wanted / self._learning_rate)
+            self._learning_rate = wanted
+
     def _direct_loader(self, site: TorchSite, loader: object, seed: int) -> None:
         leased = self._data is not False and LeasedLoader(site, loader, self._data, self._cleanup)
         if leased and leased.is_leased:
@@ -160,7 +170,8 @@ class HeadwaterCallback(TrainerCallback):
         callbacks: Any = state.stateful_callbacks
         if site := self.site:
             own = {"site": site.state_dict(), "seed": site.seed, "first_step": self._first_step}
-            callbacks[STATE_KEY] = own
+            phase = {"start_step": self._start_step, "learning_rate": self._learning_rate}
+            callbacks[STATE_KEY] = own | phase
 
     def _count(self, batches: list[torch.Tensor | int | None]) -> None:
         """Comes before the optimizer's step, with the tokens of each of its batches."""

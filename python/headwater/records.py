@@ -1,5 +1,6 @@
 """The values that a site reports and plans with."""
 
+import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -34,8 +35,13 @@ class Progress:
 def progress_of(native: tuple[float, int, str, int, int, float, int]) -> Progress:
     steps, tokens, unit, restored_at, restored_from, undone, rewinds = native
     return Progress(
-        round(steps), tokens, unit or None, restored_at, restored_from, round(undone), rewinds
+        _whole(steps), tokens, unit or None, restored_at, restored_from, _whole(undone), rewinds
     )
+
+
+def _whole(steps: float) -> int:
+    """A half goes up, as in what the commands print. `round` would take it to an even number."""
+    return math.floor(steps + 0.5)
 
 
 @dataclass(frozen=True)

@@ -2,6 +2,7 @@
 
 import pytest
 from headwater.clock import Clock, Reading
+from headwater.records import progress_of
 
 END, VERSION_TICKS, DELAY_TICKS = 600, 12, 30
 
@@ -43,3 +44,9 @@ def test_a_site_that_is_cut_off_goes_on():
 def test_a_checkpoint_from_before_the_run_keeps_its_lead():
     clock = Clock(Reading(0, 0, 0), 5000)
     assert clock.read(Reading(20, 30, 20)) == 5030
+
+
+@pytest.mark.parametrize(("exact", "whole"), [(804.4, 804), (804.5, 805), (805.5, 806)])
+def test_half_a_step_is_rounded_up_as_the_commands_round_it(exact, whole):
+    progress = progress_of((exact, 0, "", 0, 0, exact, 0))
+    assert progress.steps == progress.undone_steps == whole

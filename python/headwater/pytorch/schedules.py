@@ -155,6 +155,16 @@ def schedule_of(given: object) -> Schedulers | Computed:
     return given if isinstance(given, Computed) else Schedulers([] if given is None else given)
 
 
+def scale_rates(scheduler: Any, factor: float) -> None:
+    """As if its optimizer had been made with rates that many times as high."""
+    for part in _parts(scheduler):
+        if hasattr(part, "base_lrs"):
+            part.base_lrs = [rate * factor for rate in part.base_lrs]
+    for group in _groups_of([scheduler]):
+        scaled = {key: group[key] * factor for key in ("lr", "initial_lr") if group.get(key)}
+        _restore([(group, scaled)])
+
+
 def _settings_of(groups: Iterable[Values]) -> State:
     return [
         (group, {key: copy.deepcopy(group[key]) for key in SCHEDULED_KEYS if key in group})

@@ -111,6 +111,24 @@ def test_a_second_phase_makes_all_its_steps_from_a_checkpoint_of_the_first(any_r
     assert job.rates == pytest.approx([0.001 * (1 - step / 20) for step in range(20)])
 
 
+def test_only_a_new_phase_takes_a_new_learning_rate(any_run):
+    def anneal(rate, saved):
+        with Climber(any_run).site as watcher:
+            step_until(lambda: watcher.progress.steps == saved)
+        job = Job(any_run, options={"start_step": 30}, max_steps=20, learning_rate=rate, **saving)
+        return job, str(any_run.folder / "trainer" / f"checkpoint-{saved}")
+
+    saving = {"save_strategy": "steps", "save_steps": 10}
+    Job(any_run, max_steps=30, learning_rate=0.01, **saving).train()
+    first, checkpoint = anneal(0.001, 30)
+    first.on_save = lambda _, __, control, **___: setattr(control, "should_training_stop", True)
+    first.train(resume_from_checkpoint=checkpoint)
+    second, checkpoint = anneal(0.005, 40)
+    second.train(resume_from_checkpoint=checkpoint)
+    expected = [0.001 * (1 - step / 20) for step in range(20)]
+    assert first.rates + second.rates == pytest.approx(expected)
+
+
 def test_a_fast_trainer_takes_more_epochs_and_a_slow_one_fewer_steps(any_run):
     other = Climber(any_run, tokens_per_step=8000)
 
