@@ -87,5 +87,5 @@ So at 1B the aim of 1% needs rounds of at least 4 steps. Merging straight into t
 
 ## Still no GPU for release 0.3.0
 
-A borrowed H200 was asked for six times in an hour, and later seven more times, and none could be started. So the CUDA path still hasn't run on a GPU, and the goals for its cost and its loss are unmeasured.
+A borrowed H200 was asked for six times in an hour, and later eight more times, and none could be started. So the CUDA path still hasn't run on a GPU, and the goals for its cost and its loss are unmeasured.
 Two changes of this release are therefore tested only with stand-ins. A rate that is a tensor is tested on the meta device, where a read raises. Offloaded parameters are tested with host memory that is marked as a device's.

@@ -77,6 +77,9 @@ On every hub's disks, the old and the new `verify` gave the same digests and the
 One killed run of b76baea seemed to export other weights, and the mistake was the script's. `verify --json` names the newest version that the hub voted for,
 but `--export` writes the newest that the hub saw chosen. The two exports of that chosen version were equal, byte for byte. The option's help now says which version it writes.
 
+Twelve new runs were opened with 7bfd87b1, and eleven passed in the same way. In the twelfth, b76baea was killed after two hubs had appended an entry, and before they had counted it.
+The old `verify` stops at the count, and the new one reads that entry too. Both gave the same digests. The script stopped at that difference, so this run did not train on.
+
 ### Sanitizers
 
 Both builds used Clang. They ran the 1,364 C++ tests other than the simulator's, on three busy cores.
@@ -86,8 +89,10 @@ Both builds used Clang. They ran the 1,364 C++ tests other than the simulator's,
 | TSan | Seven tests gave one false report. Protobuf makes an empty set on first use, under a guard that TSan can't see. The set is now made before any thread starts |
 | TSan, at 9d0a7abf | 1,360 tests passed. The slow suites `Pace`, `Outage` and `Checks` were left out |
 | ASan and UBSan | No report. Both cases of `ABurstOfModelsDoesNotEndAConnection` **failed,** since 170 rounds took more than 60 s |
+| ASan and UBSan, at 9d0a7abf | No report in 665 tests of regions, readers, the client, the network and the hub. One case of the same test **failed** |
 
 That test takes 4 s under TSan. Under ASan it took 32 to 49 s when it was run again, most likely because that build leaves the block codec unoptimized.
 With `-O1`, the codec had not compiled after six minutes of a core. Without the check of scopes, the test was no faster. So the test can still fail in `make sanitize` on a busy machine.
 
 The simulator's 23 tests were too slow to run in full. `sim.agreement` ran under both builds, and `sim.hubs` under TSan, with no failed seed and only the same false report.
+At 9d0a7abf, three seeds of each of the 23 passed under ASan and UBSan.
