@@ -43,8 +43,11 @@ constexpr double kSteady = 1.06;
 constexpr double kLow = 0.2;
 
 // The most of its direction that an optimizer's momentum alone keeps from step to step.
-constexpr double kMomentum = 0.93;
-constexpr double kBeyondMomentum = 0.08;
+constexpr double kMomentum = 0.92;
+// Closer stints agree by momentum, whatever their gradients are.
+constexpr double kCourseSteps = 20;
+// Less may be luck or weight decay.
+constexpr double kLeastCourse = 0.08;
 
 }  // namespace
 
@@ -82,7 +85,7 @@ bool Evidence::Clears(Stint stint) {
     return mean && mean->own < -kNothing * mean->chance;
   };
   has_other_data_ =
-      full() && agreement() && HoldsCourse() && std::ranges::none_of(kAll, is_against);
+      full() && agreement() && Course(/*unknown=*/0) > kLeastCourse && std::ranges::none_of(kAll, is_against);
   return has_other_data_;
 }
 
@@ -142,17 +145,21 @@ bool Evidence::full() const {
          stints_.back().own_step - stints_.front().own_step >= kRecentSteps;
 }
 
-// Whether its stints agree with each other for longer than momentum explains.
-bool Evidence::HoldsCourse() const {
+// How much more its distant stints agree with each other than those of noise can. Requires full().
+// Stints that moved too few of the same values count as agreeing by `unknown`.
+double Evidence::Course(double unknown) const {
   double excess = 0;
   double pairs = 0;
   for (auto later = stints_.begin(); later != stints_.end(); ++later) {
-    for (auto earlier = stints_.begin(); earlier != later; ++earlier, ++pairs) {
-      excess += later->direction.AgreementWith(earlier->direction).value_or(1) -
-                std::pow(kMomentum, later->own_step - earlier->own_step);
+    for (auto earlier = stints_.begin(); earlier != later; ++earlier) {
+      const double steps = later->own_step - earlier->own_step;
+      if (steps < kCourseSteps) break;
+      excess += later->direction.AgreementWith(earlier->direction).value_or(unknown) -
+                std::max(std::pow(kMomentum, steps), kLeastCourse);
+      ++pairs;
     }
   }
-  return excess > kBeyondMomentum * pairs;
+  return excess / pairs;
 }
 
 bool Evidence::IsNoise() const {
@@ -172,7 +179,7 @@ bool Evidence::IsNoise() const {
     const bool is_steady = std::sqrt(swing.peers) < kSteady * mean->peers;
     is_clear |= is_steady && due > kLeastDue;
   }
-  return is_clear && !HoldsCourse();
+  return is_clear && Course(/*unknown=*/1) < 0;
 }
 
 bool Evidence::MirrorsNeighbours() {

@@ -66,7 +66,7 @@ class Evidence {
   // Empty unless most of the stints have such a reading.
   [[nodiscard]] std::optional<Reading> Mean(Stint::With with, bool of_squares = false) const;
   [[nodiscard]] bool full() const;
-  [[nodiscard]] bool HoldsCourse() const;
+  [[nodiscard]] double Course(double unknown) const;
   [[nodiscard]] bool IsNoise() const;
   bool MirrorsNeighbours();
   bool OpposesOtherRegions();

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/layout.h"
+#include "main/known_bug.h"
 
 namespace headwater::judging {
 namespace {
@@ -31,6 +32,7 @@ class Trial {
     float momentum = 0.8F;  // From one update to the next.
     double steps = 2;       // In an update,
     int rounds = 1;         // which takes so long.
+    float least = 0;        // Smaller values are rounded to zero.
   };
 
   explicit Trial(std::size_t count) : sites(count), momenta_(count, Swatch(kValues)) {}
@@ -79,6 +81,7 @@ class Trial {
       float& momentum = momenta_[number][at];
       momentum = site.momentum * momentum + 0.7F * site.noise * noise[at] +
                  site.common * common_[at] + site.own * other_[at] + site.offset;
+      if (std::abs(momentum) < site.least) momentum = 0;
     }
     jury.Hear(std::to_string(number), momenta_[number], site.steps, site.steps * site.tokens,
               site.steps / site.rounds, are_new);
@@ -243,6 +246,64 @@ TEST(Jury, ASiteThatComesBackWithOtherDataIsReleased) {
   trial.sites[0].own = 0.3F;
   trial.Run(60);
   EXPECT_THAT(trial.broken, IsEmpty());
+}
+
+// Other data in a small GPT: stints that are 20 steps apart agree by about 0.2.
+TEST(Jury, AWeakDirectionOfItsOwnIsNotNoise) {
+  for (const std::size_t count : {1, 3}) {
+    for (const auto& [momentum, own] : {std::pair(0.8F, 0.09F), {0.6F, 0.16F}, {0, 0.25F}}) {
+      Trial trial(count);
+      trial.others_agree = 0.15;
+      trial.Run(40);
+      trial.sites[0] = {.common = 0, .own = own, .momentum = momentum};
+      trial.Run(160);
+      EXPECT_EQ(trial.findings, 0) << count << " " << momentum;
+      trial.sites[0].own = 0;
+      trial.jury = Jury();
+      trial.Run(60);
+      EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kNoise)));
+    }
+  }
+}
+
+TEST(Jury, NoiseIsFoundInLongUpdatesThoughItHasATraceOfADirection) {
+  Trial trial(3);
+  for (Trial::Site& site : trial.sites) site = {.common = 0.5F, .momentum = 0, .steps = 64};
+  trial.sites[0].common = 0;
+  trial.sites[0].own = 0.12F;
+  trial.Run(12);
+  EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kNoise)));
+}
+
+TEST(Jury, NoiseThatLeavesManyValuesUnmovedIsNotReleased) {
+  Trial trial(3);
+  trial.sites[0] = {.common = 0, .momentum = 0};
+  trial.Run(60);
+  trial.sites[0].least = 0.8F;
+  trial.Run(100);
+  EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kNoise)));
+  EXPECT_EQ(trial.findings, 1);
+}
+
+// As measured in a GPT: it agrees by 0.95 with its own past, and by -0.04 with the other regions.
+TEST(Jury, KnownBugAFlippedRegionThatRunsOffAtOnceIsFound) {
+  Trial trial(1);
+  trial.others_agree = 0.15;
+  trial.Run(40);
+  trial.sites[0] = {.common = -0.1F, .own = 1};
+  trial.Run(160);
+  KnownBug([&] { EXPECT_EQ(trial.broken.size(), 1U); });
+}
+
+TEST(Jury, KnownBugAFlippedRegionThatRunsOffInQuarantineStaysThere) {
+  Trial trial(1);
+  trial.others_agree = 0.15;
+  trial.sites[0].common = -0.15F;
+  trial.Run(40);
+  ASSERT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kOpposite)));
+  trial.sites[0] = {.common = -0.02F, .own = 1};
+  trial.Run(160);
+  KnownBug([&] { EXPECT_EQ(trial.findings, 1); });
 }
 
 TEST(Swatch, PatchesLieInBlocksOfTheirOwnWithinTheParameters) {
