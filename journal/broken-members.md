@@ -48,7 +48,7 @@ The share is that of all who dissent, since three Russian sites are pushed back 
 within 20 steps of the site's last agreement, and the site must not follow its neighbours' swings. A new head takes only a site that is new to the ledger as sudden, or each failover would put old tugs on trial.
 
 We replayed 42 recorded runs with the bars scaled. From 0.7 to 1.15 times, the same sites were struck, and no sound one. At 0.6 the garbage was struck too.
-That margin is from one small model and the stand-in. It is not known for a large one.
+That margin is from one small model and the stand-in. It is not known for a large one. In `examples/gpt`, [most flips stay under the bar](bugs/wrong-sign-is-missed.md).
 
 ## Noise
 
@@ -57,6 +57,8 @@ Our first rule tested the mean agreement, and struck a sound site in a job where
 so their cosine swings by 0.05, where chance is 0.016. The rule now wants the root mean square near chance, and peers whose agreement is steady.
 
 A site that has always agreed less, as with SGD, is held to its own usual ratio. At first that let a site that was random from its start excuse itself.
+
+In `examples/gpt`, other data holds a far weaker course, and [was taken for noise](bugs/other-data-is-taken-for-noise.md). So only distant stints now measure the course.
 
 ## Regions
 

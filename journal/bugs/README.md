@@ -196,6 +196,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A recent version was deleted while its pin was on the way](pin-loses-race.md)
 - [Replacing disks one at a time lost pinned versions](pin-lost-as-disks-are-replaced.md)
 - [`pin` waited for a paused replica](pin-waits-for-a-paused-replica.md)
+- [A sound region with another language was quarantined as noise](other-data-is-taken-for-noise.md)
 - [The end of a `Pool` dropped the last work of its tasks](pool-kills-its-sites.md)
 - [SAM with gradient accumulation is stopped as training with no optimizer, now only in 16 bits](probes-are-taken-for-training.md)
 - [A site that joins just after another has left got older buffers](quick-join-gets-old-buffers.md)

@@ -84,8 +84,8 @@ bool Evidence::Clears(Stint stint) {
     const std::optional<Reading> mean = Mean(with);
     return mean && mean->own < -kNothing * mean->chance;
   };
-  has_other_data_ =
-      full() && agreement() && Course(/*unknown=*/0) > kLeastCourse && std::ranges::none_of(kAll, is_against);
+  has_other_data_ = full() && agreement() && Course(/*unknown=*/0) > kLeastCourse &&
+                    std::ranges::none_of(kAll, is_against);
   return has_other_data_;
 }
 

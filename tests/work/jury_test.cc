@@ -285,6 +285,15 @@ TEST(Jury, NoiseThatLeavesManyValuesUnmovedIsNotReleased) {
   EXPECT_EQ(trial.findings, 1);
 }
 
+// In a GPT, its cosine with what the neighbours have in common is often only about -0.6.
+TEST(Jury, KnownBugAFlippedSiteThatRunsOffAtOnceIsFound) {
+  Trial trial(3);
+  trial.Run(40);
+  trial.sites[0] = {.common = -0.8F, .own = 1};
+  trial.Run(160);
+  KnownBug([&] { EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kOpposite))); });
+}
+
 // As measured in a GPT: it agrees by 0.95 with its own past, and by -0.04 with the other regions.
 TEST(Jury, KnownBugAFlippedRegionThatRunsOffAtOnceIsFound) {
   Trial trial(1);
