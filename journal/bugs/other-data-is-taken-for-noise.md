@@ -18,9 +18,12 @@ The model that the rule was tuned on holds a far stronger course, which hid this
 
 **Fix.** Only stints at least 20 steps apart count. The bar is 0.92 to the power of their distance, which is about 0.15, and at least 0.08.
 
+That alone named the random site of `scenarios/broken.toml` 8 to 16 steps later, and never in one run of eight, since the stand-in's sites soon stop agreeing.
+In a run's first steps its noise has a course of up to 0.3, but its peers agree by over 0.5. Beside peers that agreed nearly so well, other data held 0.39 or more. So where over 0.45 is due, the bar is 0.12 higher.
+
 Stints that can't be compared counted as a perfect course. That still protects a site, but it no longer releases one. Before, corrupt sites were released about 30 to 60 steps into each quarantine.
 
-**Results.** In five new runs of the GPT nobody was quarantined, where a replay of the old rule struck four. The new rule struck no sound site in 50 recorded runs, of which 39 were made after it was chosen.
+**Results.** In five new runs of the GPT nobody was quarantined, where a replay of the old rule struck four. The new rule struck no sound site in replays of 52 runs, of which 41 were made after its lower bar was chosen.
 They had other languages, a batch ramp, Muon and SGD beside AdamW, late joiners, regions of two, and sites up to 30 times slower.
 
 **Cost.** Random gradients are found at the same step as before. Corrupt ones lie at the bar, and now take 40 to 180 steps in place of 40 to 60.

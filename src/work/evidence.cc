@@ -48,6 +48,9 @@ constexpr double kMomentum = 0.92;
 constexpr double kCourseSteps = 20;
 // Less may be luck or weight decay.
 constexpr double kLeastCourse = 0.08;
+// Where peers agree this strongly, other data holds a strong course too.
+constexpr double kStrongDue = 0.45;
+constexpr double kStrongCourse = 0.12;
 
 }  // namespace
 
@@ -164,7 +167,7 @@ double Evidence::Course(double unknown) const {
 
 bool Evidence::IsNoise() const {
   if (!full()) return false;
-  bool is_clear = false;
+  double steady_due = 0;
   for (const auto with : kAll) {
     const std::optional<Reading> mean = Mean(with);
     if (!mean) continue;
@@ -177,9 +180,10 @@ bool Evidence::IsNoise() const {
     const Reading swing = Mean(with, /*of_squares=*/true).value();
     if (std::sqrt(swing.own) > std::max(kNothing * mean->chance, due / 7)) return false;
     const bool is_steady = std::sqrt(swing.peers) < kSteady * mean->peers;
-    is_clear |= is_steady && due > kLeastDue;
+    if (is_steady) steady_due = std::max(steady_due, due);
   }
-  return is_clear && Course(/*unknown=*/1) < 0;
+  return steady_due > kLeastDue &&
+         Course(/*unknown=*/1) < (steady_due > kStrongDue ? kStrongCourse : 0);
 }
 
 bool Evidence::MirrorsNeighbours() {

@@ -266,6 +266,14 @@ TEST(Jury, AWeakDirectionOfItsOwnIsNotNoise) {
   }
 }
 
+// Noise has one in a run's first steps.
+TEST(Jury, AWeakDirectionIsNoExcuseBesidePeersThatAgreeStrongly) {
+  Trial trial(3);
+  trial.sites = {{.common = 0, .own = 0.1F}, {.common = 0.3F}, {.common = 0.3F}};
+  trial.Run(60);
+  EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kNoise)));
+}
+
 TEST(Jury, NoiseIsFoundInLongUpdatesThoughItHasATraceOfADirection) {
   Trial trial(3);
   for (Trial::Site& site : trial.sites) site = {.common = 0.5F, .momentum = 0, .steps = 64};
