@@ -32,3 +32,12 @@ The suite now calls `gc.freeze()` in each forked child. We have no stack from th
 The lossy path's test counted its 15 s from the hub's start, but a hub can judge a path only once a handshake has crossed it. If the path opens late, parcels
 first take the relay and then try the path, which the test took for a failure. `LossyPathTest` shows that order of events on a simulated clock, and holds the old limits from the
 moment that the path opens. A session that ends in its first 3 s also leaves no verdict on its path. We don't know whether either caused the one failure.
+
+## The marks could not judge a delta of one step
+
+`tests/lab/test_hosts.py` requires that the marks would show any delta that was dropped or doubled. It failed in one full run, and the old checker has such a delta in 3 of 24 records from 2 crowded cores.
+The product was right in the record that we traced: the two marks were within 0.6% of their due.
+
+A delta with under three marks has no scatter of its own. The checker scaled its noise by the largest factor of any later delta of the region, and an outage seconds later made that factor 2.6 times too large.
+Only the region's next delta takes the noise back, so the checker now uses the larger of those two factors. That bound is never looser, and the test is unchanged.
+In the same 24 records, the widest allowance fell from 1.18 to 0.75 of a mark, and every delta is judged. The lab's tests and 14 new chaos seeds raised no false alarm.

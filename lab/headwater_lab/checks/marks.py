@@ -64,7 +64,8 @@ class Expectation:
             stated = noise.between_hubs(self._record) * peak**2
             least = noise.between_hubs(self._record, at_least_bits=noise.FINEST_BITS) * peak**2
             is_measured = bool(beside) and self._scatter(update.delta) is not None
-            size = share * self.weights.of_delta[update.delta or ""] if is_measured else peak
+            factors = self.weights.of_delta if is_measured else self.weights.with_next
+            size = share * factors.get(update.delta or "", self.weights.most(update))
             seen = SCATTER_MARGIN * self._scatter_near(update) * size**2 if size else 0
             variance = max(least, min(stated, seen)) + noise.at_a_site(self._record) * peak**2
             self._of_update[id(update)] = (*self.weights.bounds(update), variance)

@@ -43,16 +43,22 @@ class Weights:
         gain = gains(record, version)
         self.of_delta: dict[str, float] = {}  # Those that the version holds, in the ledger's order.
         self._times: dict[int, list[float]] = defaultdict(list)
-        factors = defaultdict(list)
+        deltas = defaultdict(list)
         for delta, judgement in reversed(record.judgements.items()):
             if judgement.applied and (made_in := judgement.entry["version"]) in gain:
                 self.of_delta[delta] = judgement.line["share"] * gain[made_in]
                 region = delta_parts(delta)[0]
                 self._times[region].append(record.acknowledged[made_in])
-                factors[region].append(self.of_delta[delta])
+                deltas[region].append(delta)
         self._largest_from = {
-            region: [*itertools.accumulate(reversed(values), max)][::-1]
-            for region, values in factors.items()
+            region: [*itertools.accumulate((self.of_delta[d] for d in reversed(own)), max)][::-1]
+            for region, own in deltas.items()
+        }
+        # The larger of each delta's factor and that of its region's next delta.
+        self.with_next = {
+            delta: max(self.of_delta[each] for each in own[place : place + 2])
+            for own in deltas.values()
+            for place, delta in enumerate(own)
         }
 
     def most(self, update: Update) -> float:
