@@ -244,9 +244,6 @@ class Inventory:
     def is_local(self, name: str, tensor: torch.Tensor | None = None) -> bool:
         return _matches(self._local, name, tensor)
 
-    def is_named_buffer(self, tensor: ModelTensor) -> bool:
-        return _matches(self._buffers, tensor.name, tensor.found)
-
     def follow(self) -> None:
         """Cheap enough for every step. Pruning and parametrizing take a parameter's name away."""
         is_renamed = any(each.attribute not in each.owner._parameters for each in self._parameters)
