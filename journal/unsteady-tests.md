@@ -27,7 +27,7 @@ The suite now calls `gc.freeze()` in each forked child. We have no stack from th
 | A device ends with the regional model | 12 of 200 | The test held one of two buffers that each step swaps |
 | Every split moves the run as the whole model does | 1 of 4 | In one of its two runs, a site joined before the closing version |
 | A lossy path gives way to a relay | Once, and not in 60 repeats | Not proved. It allowed 15 s, which four lost handshakes use up, and 1 s for each parcel. In 128 runs the relay took over within 2 to 9.4 s |
-| A stripe without the WAN is named | Once, on 2 cores | It asked another region for the count of voters at the moment when the cause first showed, and now waits for that count. The lag is inferred: in 500 later readings of 10 runs, the count was always right |
+| A stripe without the WAN is named | Once, on 2 cores | It asked another region for the count of voters at the moment when the cause first showed, and now waits up to 10 s for that count, which is looser. The lag is inferred: in 500 later readings of 10 runs, the count was always right |
 
 The lossy path's test counted its 15 s from the hub's start, but a hub can judge a path only once a handshake has crossed it. If the path opens late, parcels
 first take the relay and then try the path, which the test took for a failure. `LossyPathTest` shows that order of events on a simulated clock, and holds the old limits from the

@@ -170,7 +170,9 @@ def test_a_stripe_without_the_wan_is_named_and_moves_to_a_spare_that_has_it(tmp_
 
         cause = f"machine {stripe}, with stripe {stripe}, has no link"
         eventually(lambda: cause in output("status", cluster.folder))
-        eventually(lambda: "2 of 3" in output("status", cluster.folder, "--region=east"))
+        eventually(
+            lambda: "2 of 3" in output("status", cluster.folder, "--region=east"), within_s=10
+        )
         cluster.serve("north", 2)
         cluster.logs(2, f"holding stripe {stripe}")
         cluster.advances()

@@ -38,8 +38,8 @@ def preloading(source, folder):
     return ("env", f"LD_PRELOAD={library}")
 
 
-def eventually(probe):
-    deadline = time.monotonic() + 120
+def eventually(probe, within_s=120):
+    deadline = time.monotonic() + within_s
     while not (found := probe()):
         assert time.monotonic() < deadline
         time.sleep(0.1)

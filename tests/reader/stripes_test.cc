@@ -97,11 +97,11 @@ TEST(StripedRead, AHoldMovesToASpareEvenAfterItsReaderIsGone) {
 
 TEST(StripedRead, OneWrongValueOrALostStripeFailsTheWhole) {
   FakeHub hub(3);
-  const auto reader = hub.Open();
+  const auto reader = hub.Open(5s);
   hub.processes[2].wrong = true;
   EXPECT_EQ(reader->ReadNewest().error().code, ErrorCode::kCorrupt);
   hub.processes[1].service.Stop();
-  const Error lost = hub.Open(5s)->ReadNewest().error();
+  const Error lost = reader->ReadNewest().error();
   EXPECT_EQ(lost.code, ErrorCode::kUnavailable);
   EXPECT_THAT(lost.message, HasSubstr("stripe 1"));
 }
