@@ -21,6 +21,15 @@ So `lan` takes 0.82 and 0.87 of its earlier time, in two pairs. On another day t
 A part of the gain is a cheaper emulator, which no user has. `plain` didn't move.
 Those runs also had fewer stances, which [we then took back](#what-the-changes-cost-under-faults).
 
+To time the product's gain by itself, we later let two commits take turns that both have the cheaper emulator. They ran `lan` on seeds 171 to 173, and kept their promises.
+
+| Code | Seconds | Busy |
+|---|---|---|
+| d2d9440, with only the cheaper emulator | 180, 147, 148 | 0.74, 0.86, 0.88 |
+| 1e6945d, with paced uploads and fewer wake-ups | 139, 136, 138 | 0.88, 0.89, 0.90 |
+
+The host was short of cores in the run of 180 s, so that pair says nothing. **The product's own gain is 7%,** in each of the other two pairs.
+
 ## Where the remaining 1.32 goes
 
 | Cause | Cost | How we know |
