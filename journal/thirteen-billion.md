@@ -141,7 +141,7 @@ Each row is one run. Stripes have 203M values, except in the first row. Times ar
 
 - **A returning head undid its spare's work.** In pilot 1 the spare needed 25 s to load its copy. The old head waited only 12 times `takeover_s`, or 24 s, and took the stripe back.
   The other hubs needed 4 s to find it, so it took itself for cut off, and gave the stripe up again. A spare with a warm copy now gets 144 times `takeover_s`.
-  `ReturningHeadOfAWarmSpare` tests that. Later spares loaded within 24 s, so no real run has needed the longer wait. The false cut-off is not mended.
+  `ReturningHeadOfAWarmSpare` tests that. Later spares loaded within 24 s, so no real run has needed the longer wait. The false cut-off was [mended later](#after-the-second-run).
 - **A full machine never catches up.** In pilot 1, one stripe's machine was 97% busy before its region's fault. That hub then showed 4 new versions while the run made 20. We blame its cores, but did not profile it.
 - **The only snapshot had one try, with a timeout of 4 s.** The second rehearsal and pilot 1 lost it, so P2 went unchecked in the model's bytes. It now has ten tries, and a timeout of 30 s.
   The first rehearsal had none either, since `headwater-lab run` kills the hubs of a synthetic model before that snapshot.
@@ -187,3 +187,24 @@ A spare keeps only four copies, so 60 of the 64 stripes need a loan.
 
 **What to try next.** Survivors should keep their regional vectors, so that the gift is of one stripe. That was turned down when it saved 1.2 s at 10M values.
 A smaller step is to keep only the vectors' memory between shifts, which should save the 5 s, and perhaps the stalls.
+
+## After the second run
+
+Two small causes were removed. **The gift is still the whole model, so we expect P6's check to fail again at this size,** and made no third run.
+
+| Cause | Change | Evidence |
+|---|---|---|
+| A new head gave way after about 3 s without a link, and the other regions needed 4 s to find it | A holder gives way for its WAN only 10 s after it began its work | `UnfoundHead.*` |
+| Each shift freed R, A and P, and then used fresh memory | A surviving stripe keeps that memory, and fills it with zeros | `StripeModel.BeginsWithZeros*`. The gain was not measured |
+
+The first change has a cost: a machine that begins with a broken WAN keeps its stripe for up to 7 s longer.
+
+The second should spare the survivors the 5 s of first use. The stalls came at about that point of each gift, so they may go too, but that is a guess.
+The spare still uses fresh memory, and the gift waits for the spare. A stall of `takeover_s` still starts the gift again.
+
+**Why keeping the values is harder.** This is from reading the code, and nothing of it was built.
+
+- A survivor's P can stand for its part of the gift only if it has the very round that the site holds. A fault during a fold leaves the survivors one round ahead of the site.
+- A difference can't be taken back bit for bit. So the survivors must also keep their last differences, and the next shift must send them, or the gift is whole after many faults.
+- `Ask` names no stripes, and the head doesn't know what its workers kept. So the site's protocol, the client and the head all change.
+- At this size, 7 to 9 s pass before the head asks, and the spare's loan took 43 s. Even a gift of one stripe would probably miss the goal of 5 periods, or 30 s.

@@ -24,7 +24,8 @@ StripeHost::StripeHost(const Assignment& assignment, const ClusterConfig& config
       settings_(config),
       head_view_(head),
       store_(std::move(belongings.store)),
-      kept_(std::move(belongings.model)) {}
+      kept_(std::move(belongings.model)),
+      memory_(std::move(belongings.memory)) {}
 
 Status StripeHost::Open() {
   auto first_weights = ReadFirstWeights();
@@ -46,7 +47,8 @@ Status StripeHost::OpenSites() {
           .stripe = assignment_.stripe,
           .send = [this](const proto::RegionReport& report) { Report(report); },
           .wake = [this] { Wake(); },
-          .on_reader = std::bind_front(&ReaderService::Serve, readers_.get())});
+          .on_reader = std::bind_front(&ReaderService::Serve, readers_.get())},
+      std::move(memory_));
   return sites_->Listen(options.tls, options.site_listen(), assignment().site_address());
 }
 
@@ -94,6 +96,7 @@ Status StripeHost::DoRenew() {
   OnSitesStopped();
   queues_.clear();
   kept_ = std::exchange(retired_, nullptr)->TakeModel();
+  memory_ = sites_->TakeMemory();
   closing_ = false;
   auto first_weights = ReadFirstWeights();
   HW_TRY(first_weights);
@@ -113,7 +116,8 @@ Belongings StripeHost::Surrender() {
   Stop();
   if (retired_) stripe_ = std::move(retired_);
   if (stripe_) kept_ = stripe_->TakeModel();
-  return {std::move(store_), std::move(kept_)};
+  if (sites_) memory_ = sites_->TakeMemory();
+  return {std::move(store_), std::move(kept_), std::move(memory_)};
 }
 
 void StripeHost::SetAddresses(std::vector<std::string> addresses) {

@@ -7,12 +7,13 @@
 
 namespace headwater::regional {
 
-StripeService::StripeService(const ClusterConfig& config, RegionId self, Options options)
+StripeService::StripeService(const ClusterConfig& config, RegionId self, Options options,
+                             VectorMemory memory)
     : region_name_(config.regions[self].name),
       stripes_(config.stripes),
       options_(std::move(options)),
       port_(config.silence),
-      runner_(config, options_.stripe, port_, options_.send, options_.wake) {}
+      runner_(config, options_.stripe, port_, options_.send, options_.wake, std::move(memory)) {}
 
 void StripeService::Stop() {
   port_.Stop();

@@ -29,7 +29,8 @@ class StripeService final : public SiteConnection::Owner {
     std::function<void(std::shared_ptr<Channel>)> on_reader;
   };
 
-  StripeService(const ClusterConfig& config, RegionId self, Options options);
+  StripeService(const ClusterConfig& config, RegionId self, Options options,
+                VectorMemory memory = {});
   ~StripeService() override { Stop(); }
 
   Status Listen(const TlsContext& tls, const std::string& address,
@@ -42,6 +43,8 @@ class StripeService final : public SiteConnection::Owner {
     if (head != nullptr) port_.Grow(2);  // So that offers and heartbeats needn't wait for a chunk.
   }
   void Stop();
+  // As in OrderRunner.
+  VectorMemory TakeMemory() { return runner_.TakeMemory(); }
 
   // Never waits for a pass. Fails if the order is malformed, and the link must then end.
   Status OnOrder(const proto::RegionOrder& order);

@@ -154,6 +154,46 @@ TEST(Placement, AHolderWithoutTheWanGivesWayOnlyToASpareThatHasIt) {
   EXPECT_THAT(region.Stripes(), ElementsAre(0, kSpare, kSpare, 1));
 }
 
+// A head has just begun its work, long after its process started. A spare reaches the other
+// regions.
+class UnfoundHead : public testing::Test {
+ protected:
+  UnfoundHead() {
+    Run(30s);
+    head_.OnWork(true);
+    head_.OnWan(true);
+  }
+
+  void Run(Duration time) {
+    for (const Instant end = now_ + time; now_ < end;) {
+      head_.OnHeard(1, {.willing = true, .scouted = 0});
+      head_.Advance(now_ += kStep);
+    }
+  }
+
+  Instant now_;
+  Placement head_{{0, 2, 1, 2s}, Claim{0, 7}, now_};
+};
+
+TEST_F(UnfoundHead, KeepsItsStripeWhileOtherRegionsLookForIt) {
+  Run(8s);
+  head_.OnWan(false);
+  Run(30s);
+  EXPECT_TRUE(head_.stance().claim);
+  head_.OnWan(true);
+  Run(4s);
+  EXPECT_FALSE(head_.stance().claim) << "a later cut gets no such patience";
+}
+
+TEST_F(UnfoundHead, GivesWayIfNobodyFindsItHoweverOftenItsWorkBegins) {
+  for (int start = 0; start < 4; ++start) {
+    Run(3s);
+    head_.OnWork(false);
+    head_.OnWork(true);
+  }
+  EXPECT_FALSE(head_.stance().claim);
+}
+
 TEST(Placement, TheFirstSpareTakesOverAfterTheTimeAndNotBefore) {
   Region region(3, 2);
   region.Kill(1);

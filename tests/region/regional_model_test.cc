@@ -106,6 +106,24 @@ class RegionalModelTest : public testing::Test {
   std::vector<std::array<StagedPart, kStripes>> staged_;  // By id.
 };
 
+TEST(StripeModel, BeginsWithZerosInTheMemoryOfAnEarlierShift) {
+  constexpr std::size_t kValues = 4096;
+  VectorMemory memory{Floats(kValues, 1), Floats(kValues, 2), Floats(kValues, 3)};
+  const auto places = [&memory] {
+    return std::array{memory.regional.data(), memory.progress.data(), memory.published.data()};
+  };
+  const auto before = places();
+  // A shift may end before it has a model.
+  StripeModel model({}, 0, StripeModel({}, 0, std::move(memory)).TakeMemory());
+  // These would get any memory that had been freed.
+  const VectorMemory other{Floats(kValues), Floats(kValues), Floats(kValues)};
+  model.Reset(*Layout::Of({{.name = "w", .shape = {kValues}}}));
+  memory = model.TakeMemory();
+  EXPECT_EQ(places(), before);
+  EXPECT_THAT((std::array{memory.regional, memory.progress, memory.published}),
+              Each(other.regional));
+}
+
 TEST_F(RegionalModelTest, WeighsByTokensAStepWhetherGatheredOrNot) {
   Start(32);
   Gather(UpdateOf(All(1), 100));

@@ -84,6 +84,11 @@ void Placement::OnWan(bool isolated) {
   isolated_at_ = isolated ? std::optional(isolated_at_.value_or(clock_.now())) : std::nullopt;
 }
 
+void Placement::OnWork(bool at_work) {
+  at_work_ = at_work;
+  if (at_work && !began_work_at_) began_work_at_ = clock_.now();
+}
+
 void Placement::OnScouted(StripeId stripe, bool reached) {
   if (StripeToScout() == stripe) scouted_ = reached ? std::optional(stripe) : std::nullopt;
 }
@@ -107,6 +112,7 @@ void Placement::GiveWayIfCutOff() {
   }
   if (!rivalled) unrivalled_at_ = clock_.now();
   if (clock_.now() - unrivalled_at_ < rules_.takeover) return;
+  if (began_work_at_ && clock_.now() - *began_work_at_ < kTimeToBeFound) return;
   Become(std::nullopt);
   rests_until_ = clock_.now() + kDiskPatience * rules_.takeover;
 }
@@ -318,6 +324,7 @@ void Placement::Become(std::optional<Claim> claim) {
   claimed_at_ = clock_.now();
   claimed_warm_ = claim && warm_[claim->stripe];
   superseded_at_.reset();
+  began_work_at_.reset();
   isolated_at_.reset();
   scouted_.reset();
   drained_.reset();

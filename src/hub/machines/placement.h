@@ -49,6 +49,9 @@ class Placement {
 
   // A machine that starts waits at most this long to hear whether it was replaced.
   static constexpr Duration kListenFirst = std::chrono::seconds(2);
+  // Other regions dial one machine after another to find a stripe. So a holder that has just begun
+  // its work gives way for its WAN only after this long.
+  static constexpr Duration kTimeToBeFound = std::chrono::seconds(10);
   // Each time that an unheard head supersedes this one, it waits so many times longer.
   static constexpr int kBackoff = 12;
   // For the last so many times `takeover` of that wait, it asks other regions about that head.
@@ -83,7 +86,7 @@ class Placement {
   void LetHeadMove() { rules_.head_may_move = true; }
   void OnCopies(const CopyReport& report);
   // Whether its stripe runs, as part of a hub.
-  void OnWork(bool at_work) { at_work_ = at_work; }
+  void OnWork(bool at_work);
   // Whether this spare reached the stripe that StripeToScout named.
   void OnScouted(StripeId stripe, bool reached);
   // Another region is linked to a sound head of this one that has sites.
@@ -167,6 +170,7 @@ class Placement {
   std::uint64_t stint_ = 0;
   bool settled_ = false;
   bool at_work_ = false;
+  std::optional<Duration> began_work_at_;  // In this stint.
   bool vacates_ = false;
   Duration claimed_at_{};
   bool claimed_warm_ = false;

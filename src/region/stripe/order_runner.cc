@@ -25,7 +25,8 @@ bool CanDecode(const StagedPart& part, const Range& within) {
 }  // namespace
 
 OrderRunner::OrderRunner(const ClusterConfig& config, StripeId stripe, SitePort& port,
-                         Reporter report, std::function<void()> on_first_weights)
+                         Reporter report, std::function<void()> on_first_weights,
+                         VectorMemory memory)
     : stripe_(stripe),
       stripes_(config.stripes),
       codec_{static_cast<double>(config.lan_bits)},
@@ -33,7 +34,7 @@ OrderRunner::OrderRunner(const ClusterConfig& config, StripeId stripe, SitePort&
       report_(std::move(report)),
       sent_(port.executor(), report_),
       on_first_weights_(std::move(on_first_weights)),
-      model_(config, stripe) {}
+      model_(config, stripe, std::move(memory)) {}
 
 const std::shared_ptr<const std::vector<HeldRun>>& OrderRunner::Rank::Runs() {
   if (!runs) runs = std::make_shared<std::vector<HeldRun>>(HeldRunsOf(holds, parameter_values));

@@ -21,10 +21,12 @@ class OrderRunner final : public RegionalStripe {
 
   // Neither callback is called from within a method, or under a lock.
   OrderRunner(const ClusterConfig& config, StripeId stripe, SitePort& port, Reporter report,
-              std::function<void()> on_first_weights);
+              std::function<void()> on_first_weights, VectorMemory memory);
 
   // Waits for the pass that is under way, and makes no other.
   void Stop();
+  // Only after Stop. It can then only be destroyed.
+  VectorMemory TakeMemory() { return model_.TakeMemory(); }
 
   // The rank's connection to this stripe. Orders about a rank that has none are ignored.
   Status Attach(const proto::RegionOrder::Open& rank, std::shared_ptr<SiteConnection> connection);

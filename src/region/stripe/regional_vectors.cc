@@ -20,15 +20,23 @@ constexpr std::size_t kRunsPerChunk = kChunkValues / kRunValues;
 }  // namespace
 
 RegionalVectors::RegionalVectors(const Layout& layout, StripeId stripe, std::uint32_t stripes,
-                                 Codec codec, const std::optional<PanelRule>& rule)
-    : shared_(layout.Stripe(stripe, stripes)),
+                                 Codec codec, const std::optional<PanelRule>& rule,
+                                 VectorMemory memory)
+    : shared_(layout.Stripe(stripe, stripes), std::move(memory.regional),
+              std::move(memory.progress)),
       range_(layout.StripeValues(stripe, stripes)),
       codec_(codec),
       runs_(RunsOf(layout, {range_})),
-      published_(range_.count),
+      published_(ZerosIn(std::move(memory.published), range_.count)),
       steps_(layout, {range_.first, shared_.layout().parameter_values()}, rule),
       written_(range_.count - shared_.layout().parameter_values()),
       writers_(written_.size()) {}
+
+VectorMemory RegionalVectors::TakeMemory() {
+  VectorMemory memory = shared_.TakeMemory();
+  memory.published = std::move(published_);
+  return memory;
+}
 
 void RegionalVectors::Gather(std::span<const WeightedUpdate> updates) {
   steps_.Gather(updates);

@@ -20,7 +20,10 @@ namespace headwater::regional {
 class RegionalVectors {
  public:
   RegionalVectors(const Layout& layout, StripeId stripe, std::uint32_t stripes, Codec codec,
-                  const std::optional<PanelRule>& rule);
+                  const std::optional<PanelRule>& rule, VectorMemory memory = {});
+
+  // It can then only be destroyed.
+  VectorMemory TakeMemory();
 
   // Adds to a sum that the next Fold takes in, so that the updates' memory can be freed.
   void Gather(std::span<const WeightedUpdate> updates);

@@ -9,12 +9,12 @@
 
 namespace headwater::regional {
 
-SharedVectors::SharedVectors(Layout part)
+SharedVectors::SharedVectors(Layout part, Floats regional_memory, Floats progress_memory)
     : layout_(std::move(part)),
       tiles_(TilesOf(layout_)),
       states_(tiles_.size()),
-      regional_(layout_.values()),
-      progress_(layout_.values()) {}
+      regional_(ZerosIn(std::move(regional_memory), layout_.values())),
+      progress_(ZerosIn(std::move(progress_memory), layout_.values())) {}
 
 SealedDelta SharedVectors::Seal(const SealOrder& order) {
   Follow(order);

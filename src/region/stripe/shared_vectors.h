@@ -12,6 +12,7 @@
 
 #include "base/floats.h"
 #include "region/regional_tier.h"
+#include "region/stripe/vector_memory.h"
 
 namespace headwater::regional {
 
@@ -24,7 +25,10 @@ class SharedVectors {
   using Locks = std::vector<std::shared_lock<std::shared_mutex>>;
 
   // `part` is a stripe's layout. Both vectors start as zeros.
-  explicit SharedVectors(Layout part);
+  explicit SharedVectors(Layout part, Floats regional_memory = {}, Floats progress_memory = {});
+
+  // It can then only be destroyed.
+  VectorMemory TakeMemory() { return {std::move(regional_), std::move(progress_)}; }
 
   // As in RegionalStripe.
   SealedDelta Seal(const SealOrder& order);

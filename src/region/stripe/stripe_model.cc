@@ -8,13 +8,16 @@
 
 namespace headwater::regional {
 
-StripeModel::StripeModel(const ClusterConfig& config, StripeId stripe)
-    : stripe_(stripe), stripes_(config.stripes), codec_{static_cast<double>(config.model_bits)} {
+StripeModel::StripeModel(const ClusterConfig& config, StripeId stripe, VectorMemory memory)
+    : stripe_(stripe),
+      stripes_(config.stripes),
+      codec_{static_cast<double>(config.model_bits)},
+      memory_(std::move(memory)) {
   if (config.whitens()) rule_.emplace();
 }
 
 void StripeModel::Reset(const Layout& layout) {
-  vectors_.emplace(layout, stripe_, stripes_, codec_, rule_);
+  vectors_.emplace(layout, stripe_, stripes_, codec_, rule_, std::exchange(memory_, {}));
 }
 
 StripeModel::Done StripeModel::Run(const Work& work) {

@@ -27,7 +27,10 @@ class StripeModel {
     std::optional<FirstWeights> first_weights;
   };
 
-  StripeModel(const ClusterConfig& config, StripeId stripe);
+  StripeModel(const ClusterConfig& config, StripeId stripe, VectorMemory memory = {});
+
+  // Nothing else may run. It can then only be destroyed.
+  VectorMemory TakeMemory() { return vectors_ ? vectors_->TakeMemory() : std::move(memory_); }
 
   void Reset(const Layout& layout);
   void SetGain(float gain) { gain_ = gain; }
@@ -49,6 +52,7 @@ class StripeModel {
   Codec codec_;
   std::optional<PanelRule> rule_;
   std::atomic<float> gain_ = 1;
+  VectorMemory memory_;  // Until there are vectors.
   std::optional<RegionalVectors> vectors_;
 };
 
