@@ -41,3 +41,14 @@ The product was right in the record that we traced: the two marks were within 0.
 A delta with under three marks has no scatter of its own. The checker scaled its noise by the largest factor of any later delta of the region, and an outage seconds later made that factor 2.6 times too large.
 Only the region's next delta takes the noise back, so the checker now uses the larger of those two factors. That bound is never looser, and the test is unchanged.
 In the same 24 records, the widest allowance fell from 1.18 to 0.75 of a mark, and every delta is judged. The lab's tests and 14 new chaos seeds raised no false alarm.
+
+## A late mask had too few versions to settle
+
+A test set most weights to zero after each of 100 steps, and required the export's masked weights to be under 5% of the others. One full run gave 10.6%.
+Those steps take half a second, so the clock decided how many versions the jump had to settle in. Of 48 runs, the worst gave 4.2% at e2435d2 and 3.8% at c7c55d7.
+
+| The site trains until version | 10 | 20 | 40 | 80 |
+|---|---|---|---|---|
+| The largest masked weight in 64 runs, from weights of 1 to 2 | 0.080 | 0.033 | 0.0032 | 0.0011 |
+
+The test now trains until version 80, and allows 1%. It no longer says how near a run of half a second comes, which the manual never promised.

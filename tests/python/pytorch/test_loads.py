@@ -595,9 +595,12 @@ def test_a_mask_that_begins_after_joining_comes_near_zero_in_the_export(tmp_path
     mask = torch.arange(256) % 5 == 0
     with LocalRun(tmp_path / "run", "", regions=["north"]) as run:
         loop = Climber(run)
-        loop.climb(100, after=lambda: loop.model["w"].mul_(mask))
+        step_until(
+            lambda: loop.site.version.number >= 80,  # Versions, not steps, settle the jump to zero.
+            lambda: loop.climb(1, after=lambda: loop.model["w"].mul_(mask)),
+        )
         weights = abs(loop.finish()["w"])
-        assert weights[~mask].max() < 0.05 * weights[mask].min()
+        assert weights[~mask].max() < 0.01 * weights[mask].min()
 
 
 def test_a_restart_without_state_may_load_right_after_the_runs_first_version(run):
