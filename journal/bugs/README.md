@@ -1,7 +1,7 @@
 # Bugs
 
 One page for each bug: who found it, how it showed, its cause, its fix and its test, with the attempts that failed.
-[The known issues](../../docs/known-issues.md) list those that are open.
+[The known issues](../../README.md#known-issues) list those that are open.
 
 - [The counter of acknowledged tokens fell while a hub recovered](acknowledged-tokens-start-again.md)
 - [Alerts lost sight of a peer once its credential had expired](alerts-lose-an-expired-peer.md)
