@@ -168,7 +168,7 @@ void Lessor::AddRecalls(RegionId region, proto::Agenda& agenda) const {
     if (each.region != region) continue;
     proto::DataRecall& recall = *agenda.add_recalls();
     recall.set_set(each.set);
-    recall.set_passes_done(each.passes_done);
+    recall.set_passes_over(each.passes_over);
     recall.set_tier(each.tier);
     recall.set_keep(each.keep);
   }

@@ -34,7 +34,7 @@ class Lessor {
   struct Recall {
     std::uint32_t region = 0;
     std::uint32_t set = 0;
-    std::uint64_t passes_done = 0;
+    std::uint64_t passes_over = 0;
     std::uint32_t tier = 0;
     std::uint64_t keep = 0;
 

@@ -199,7 +199,7 @@ void Subleases::ReviewSet(std::uint32_t number, std::vector<Party>& parties,
   for (const proto::DataRecall& recall :
        run_.recalls ? std::span(*run_.recalls) : std::span<const proto::DataRecall>()) {
     const std::size_t tier = recall.tier();
-    if (recall.set() != number || recall.passes_done() != set.PassesDone() || tier >= kTiers ||
+    if (recall.set() != number || recall.passes_over() != set.PassesDone() || tier >= kTiers ||
         unused.at(tier) <= recall.keep()) {
       continue;
     }
