@@ -29,9 +29,14 @@ class SiteTrainer(Trainer):
         self.steps_before_run = steps_before_run
         # The site's state lies beside the checkpoints, so those of a plain job load too.
         self.state_file = Path(config.dump_folder, "site.json")
+        # The last checkpoint may have only the model. It comes when the run ends, and not after so
+        # many of the site's own steps.
+        self.save = self.checkpointer.save
+        self.checkpointer.save = lambda step, last_step: self.follow_run() and self.save(step)
 
     def batch_generator(self, data_iterable: Any) -> Iterator[Any]:
         """Comes after the checkpoint is loaded, so a first site gives the run those weights."""
+        self.loaded_step = self.step
         dims, training = self.parallel_dims, self.config.training
         batches = dims.dp_replicate * dims.dp_shard * self.gradient_accumulation_steps
         tokens = batches * training.local_batch_size * training.seq_len
@@ -46,17 +51,23 @@ class SiteTrainer(Trainer):
         )
         return iter(super().batch_generator(data_iterable))
 
-    def should_continue_training(self) -> bool:
-        """All sites follow the run's schedule, and end together."""
+    def follow_run(self) -> bool:
+        """All sites follow the run's schedule, and end together. Returns whether it goes on."""
         steps: int = self.config.training.steps
         step = self.site.catch_up(self.lr_schedulers, start=-self.steps_before_run, end=steps - 1)
+        return step < steps
+
+    def should_continue_training(self) -> bool:
+        goes_on = self.follow_run()
+        if not goes_on and self.step > self.loaded_step:
+            self.save(self.step, last_step=True)
         if dist.get_rank() == 0 and self.step % self.config.checkpoint.interval == 0:
             self.state_file.parent.mkdir(parents=True, exist_ok=True)
             (draft := self.state_file.with_suffix(".new")).write_text(
                 json.dumps(self.site.state_dict())
             )
             draft.replace(self.state_file)
-        return step < steps
+        return goes_on
 
 
 def main() -> None:

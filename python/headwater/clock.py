@@ -3,7 +3,7 @@
 from collections import deque
 from collections.abc import Sequence
 from itertools import pairwise
-from typing import NamedTuple, Protocol
+from typing import NamedTuple
 
 KEPT_READINGS = 16
 
@@ -29,49 +29,11 @@ class Lead(NamedTuple):
     length: int  # Of the schedule's steps.
     start: int
     rewinds: int = 0  # The run's, when this was noted.
+    rates: Sequence[float] = ()  # Of its step 0, if they don't follow from `initial_lr`.
 
 
-class Schedule(Protocol):
-    @property
-    def step(self) -> int:
-        """The one that it has reached by itself."""
-
-    @property
-    def noted(self) -> Lead | None: ...
-
-    def note(self, lead: Lead) -> None:
-        """It is saved with the schedule."""
-
-    def start_again(self) -> None:
-        """Goes to its step 0, and sets that step's rate."""
-
-
-def note_of(schedule: Schedule, length: int, start: int, saved: Sequence[Lead]) -> Lead | None:
-    """`saved` are in the site's state. A distributed checkpoint gives a new schedule no note."""
-    alike = [each for each in saved if (each.length, each.start) == (length, start)]
-    return schedule.noted or (alike[0] if len({each.ahead for each in alike}) == 1 else None)
-
-
-def is_of_another_phase(schedule: Schedule, start: int, saved: Sequence[Lead]) -> bool:
-    """Whether it counted its steps from another start.
-
-    Only a run's first phase goes on from steps made outside the run. So a later one needs no note.
-    """
-    starts = {each.start for each in ([schedule.noted] if schedule.noted else saved)}
-    return (start not in starts if starts else start > 0) and schedule.step > 0
-
-
-def lead_of(
-    schedule: Schedule | None, now: Reading, length: int, start: int, saved: Sequence[Lead] = ()
-) -> float:
-    """After a restart the schedule's own step says nothing, since the run has gone on meanwhile."""
-    if not schedule or not schedule.step:
-        return 0
-    noted = note_of(schedule, length, start, saved)
-    # Unless the run has gone back, a note from further on is another run's.
-    if noted and noted.length == length and (noted.run <= now.run or now.rewinds):
-        return noted.ahead
-    return max(0.0, schedule.step * length - now.likely)
+def step_at(position: float, length: int) -> int:
+    return max(0, int((position + 0.5) // length))
 
 
 class Clock:

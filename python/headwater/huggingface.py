@@ -6,14 +6,16 @@ import sys
 import traceback
 from collections.abc import Callable, Mapping
 from contextlib import ExitStack
-from functools import partial
+from functools import cache, partial, wraps
 from types import FrameType
 from typing import Any, Literal
+from weakref import WeakKeyDictionary
 
 import torch
 import transformers
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 from transformers import Trainer, TrainerCallback, TrainerControl, TrainerState, TrainingArguments
+from transformers.trainer_callback import DefaultFlowCallback
 from transformers.trainer_utils import has_length
 
 from headwater.data import Data
@@ -21,7 +23,8 @@ from headwater.errors import HeadwaterError
 from headwater.pytorch import TorchSite, join
 from headwater.pytorch.loaders import LeasedLoader
 from headwater.pytorch.reseeding import reseed_process, reshuffle
-from headwater.pytorch.schedules import scale_rates
+from headwater.pytorch.schedules import AsBuilt
+from headwater.settings import read_state
 
 # The run's count of a finished job's steps may be a little short of its last step.
 FINISHED_SHARE = 0.95
@@ -35,7 +38,10 @@ WRAPPED = (
     "_run_epoch",
     "_finalize_training",
     "_load_rng_state",
+    "_load_optimizer_and_scheduler",
 )
+
+_as_built: WeakKeyDictionary[object, AsBuilt] = WeakKeyDictionary()  # By scheduler.
 
 
 class HeadwaterCallback(TrainerCallback):
@@ -65,6 +71,7 @@ class HeadwaterCallback(TrainerCallback):
         if not (data is None or data is False or isinstance(data, Data)):
             raise HeadwaterError(f"data is {data!r:.80}; give a headwater.Data, or False")
         self._data = data and dataclasses.replace(data, passes=None)  # max_steps ends the job.
+        _watch_schedulers()
         self.site: TorchSite | None = None
         self._hub = hub
         self._durable_within_s = durable_within_s
@@ -73,7 +80,6 @@ class HeadwaterCallback(TrainerCallback):
         self._cleanup = ExitStack()
         self._first_step = 0  # The run's, when this job first began. It picks the seeds.
         self._last_step = 0
-        self._learning_rate = 0.0  # The argument that this phase began with.
         self._resumed_in_epoch: str | None = None  # From this checkpoint, until the first batch.
         self._batches: list[tuple[torch.Tensor, torch.Tensor | int | None]] = []  # Loss, tokens.
         self._counts: dict[str, int | None] = {}  # Of the step, in each unit that it can count.
@@ -88,12 +94,19 @@ class HeadwaterCallback(TrainerCallback):
         callbacks: Any = state.stateful_callbacks
         earlier = callbacks.pop(type(self).__name__, {})  # As release 0.1 saved it.
         saved = callbacks.get(STATE_KEY, earlier)
+        built = _as_built.pop(scheduler := _unwrapped(given["lr_scheduler"]), None)
+        if state.global_step and self._is_new_phase(saved):
+            if not built:
+                raise HeadwaterError(
+                    "the checkpoint has replaced this phase's learning rates, and the callback "
+                    "didn't see them. Start the phase without resume_from_checkpoint"
+                )
+            built.put_back(scheduler)
         options = {"state": saved.get("site"), **self._options}
         site = self.site = join(given["model"], given["optimizer"], self._hub, **options)
         self._cleanup.callback(site.close)
 
         self._last_step = state.max_steps
-        self._take_learning_rate(args.learning_rate, saved, given["lr_scheduler"])
         step = self._follow_run(site, given["lr_scheduler"])
         if step >= self._last_step * (1 if state.global_step else FINISHED_SHARE):
             self._cleanup.close()
@@ -108,6 +121,7 @@ class HeadwaterCallback(TrainerCallback):
         seed = hash((site.seed, self._first_step))
         reseed_process(seed)
         self._direct_loader(site, given["train_dataloader"], seed)
+        self._wrap("get_batch_samples", self._get_batches_until_end)
         self._wrap("training_step", self._training_step)
         self._wrap("_finalize_training", partial(self._finalize_training, loop))
         if saved.get("seed") != site.seed:
@@ -115,14 +129,6 @@ class HeadwaterCallback(TrainerCallback):
         if "tokens_per_step" not in self._options:
             site._recount = self._count_in_runs_unit
         self._save(state)
-
-    def on_step_begin(
-        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **given: Any
-    ) -> None:
-        """The Trainer stops, evaluates and saves at `max_steps`, so that moves with the run."""
-        if self.site:
-            step = self._follow_run(self.site, given["lr_scheduler"])
-            state.max_steps = state.global_step + max(1, self._last_step - step)
 
     def on_pre_optimizer_step(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **given: Any
@@ -147,12 +153,12 @@ class HeadwaterCallback(TrainerCallback):
         with self._cleanup:
             self.site.leave(self._durable_within_s)
 
-    def _take_learning_rate(self, wanted: float, saved: Mapping[str, Any], scheduler: Any) -> None:
+    def _is_new_phase(self, saved: Mapping[str, Any]) -> bool:
         """A resumed Trainer has the checkpoint's rates. That is right only within one phase."""
-        self._learning_rate = saved.get("learning_rate", wanted)
-        if self._learning_rate and saved.get("start_step", self._start_step) != self._start_step:
-            scale_rates(getattr(scheduler, "scheduler", scheduler), wanted / self._learning_rate)
-            self._learning_rate = wanted
+        if "start_step" in saved:
+            return bool(saved["start_step"] != self._start_step)
+        notes = read_state(saved["site"])[1] if saved else ()  # As release 0.2 saved it.
+        return self._start_step not in ({x.start for x in notes} or {min(self._start_step, 0)})
 
     def _direct_loader(self, site: TorchSite, loader: object, seed: int) -> None:
         leased = self._data is not False and LeasedLoader(site, loader, self._data, self._cleanup)
@@ -170,8 +176,7 @@ class HeadwaterCallback(TrainerCallback):
         callbacks: Any = state.stateful_callbacks
         if site := self.site:
             own = {"site": site.state_dict(), "seed": site.seed, "first_step": self._first_step}
-            phase = {"start_step": self._start_step, "learning_rate": self._learning_rate}
-            callbacks[STATE_KEY] = own | phase
+            callbacks[STATE_KEY] = own | {"start_step": self._start_step}
 
     def _count(self, batches: list[torch.Tensor | int | None]) -> None:
         """Comes before the optimizer's step, with the tokens of each of its batches."""
@@ -187,14 +192,14 @@ class HeadwaterCallback(TrainerCallback):
         self._count_in_runs_unit(self.site)
 
     def _count_in_runs_unit(self, site: TorchSite) -> None:
-        unit = site.progress.unit or "tokens"
+        unit = site.progress.unit or self._options.get("unit", "tokens")
         unit = unit if unit in self._counts else "samples"
         site.tokens_per_step = self._counts.get(unit)
         if unit != "steps":
             site.unit = unit
 
     def _follow_run(self, site: TorchSite, scheduler: Any) -> int:
-        scheduler = getattr(scheduler, "scheduler", scheduler)  # The Trainer steps it only once.
+        scheduler = _unwrapped(scheduler)  # The Trainer steps it only once.
         by_metric = isinstance(scheduler, ReduceLROnPlateau) or hasattr(scheduler, "patience")
         followed = None if by_metric else scheduler
         return site.catch_up(followed, start=self._start_step, end=self._last_step)
@@ -204,6 +209,23 @@ class HeadwaterCallback(TrainerCallback):
         method = getattr(self._trainer, name)
         setattr(self._trainer, name, partial(wrapper, method))
         self._cleanup.callback(setattr, self._trainer, name, method)
+
+    def _get_batches_until_end(
+        self, method: Callable[..., object], *given: Any, **named: Any
+    ) -> object:
+        """The Trainer stops, evaluates and saves at `max_steps`, so that moves with the run."""
+        assert self.site
+        trainer, state = self._trainer, self._trainer.state
+        left = self._last_step - self._follow_run(self.site, trainer.lr_scheduler)
+        state.max_steps = state.global_step + max(0, left)
+        if left > 0:
+            return method(*given, **named)
+        # Others have ended the run. The site's last step is made, and gets what the last one gets.
+        if state.global_step:
+            DefaultFlowCallback().on_step_end(trainer.args, state, trainer.control)
+            trainer.control.should_evaluate &= state.global_step % (state.eval_steps or 1) != 0
+        trainer.control.should_training_stop = True
+        return [], None
 
     def _training_step(
         self, method: Callable[..., torch.Tensor], model: Any, inputs: Any, *more: Any, **named: Any
@@ -258,6 +280,39 @@ class HeadwaterCallback(TrainerCallback):
         found = method(*given, **named)
         self._trainer.control.should_epoch_stop |= not found[0]
         return found
+
+
+@cache
+def _watch_schedulers() -> None:
+    """No callback is called between the making of a scheduler and the load of a checkpoint. One
+    that is added to a Trainer doesn't even learn of that Trainer before, so this wraps the class.
+    """
+    kind: Any = Trainer
+    create, load = kind.create_scheduler, kind._load_optimizer_and_scheduler
+
+    def note(trainer: Any) -> None:
+        if any(isinstance(each, HeadwaterCallback) for each in trainer.callback_handler.callbacks):
+            scheduler = _unwrapped(trainer.lr_scheduler)
+            _as_built[scheduler] = AsBuilt(scheduler)
+
+    @wraps(create)
+    def create_scheduler(trainer: Any, *given: Any, **named: Any) -> object:
+        made = create(trainer, *given, **named)
+        if trainer.is_deepspeed_enabled:  # Its engine loads the checkpoint first.
+            note(trainer)
+        return made
+
+    @wraps(load)
+    def load_checkpoint(trainer: Any, *given: Any, **named: Any) -> object:
+        if not trainer.is_deepspeed_enabled:
+            note(trainer)
+        return load(trainer, *given, **named)
+
+    kind.create_scheduler, kind._load_optimizer_and_scheduler = create_scheduler, load_checkpoint
+
+
+def _unwrapped(scheduler: Any) -> Any:
+    return getattr(scheduler, "scheduler", scheduler)
 
 
 def _training_loop() -> FrameType:

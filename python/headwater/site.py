@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, SupportsFloat, SupportsIndex
 
 from headwater import _native
 from headwater.batches import digest_of
-from headwater.clock import Clock, Lead, Reading, Schedule, is_of_another_phase, lead_of, note_of
+from headwater.clock import Clock, Lead, Reading, step_at
 from headwater.data import Data, check_count
 from headwater.ending import Ending, cancelled_at_exit
 from headwater.errors import HeadwaterError, UnavailableError
@@ -82,7 +82,6 @@ class Site:
         self._counted_unit = "tokens"
         self._losses: list[SupportsFloat] = []
         self._clocks: dict[object, Clock] = {}
-        self._leads: dict[object, Lead] = {}
         self._inside_s = 0.0
         self._rank, self._rank_count = rank, ranks
         self._supplies: set[Supply] = set()  # Those that have batches which no step holds.
@@ -153,7 +152,9 @@ class Site:
             start: The run's steps, or its tokens, at the schedule's step 0. It is negative if the
                 schedule began before the run did.
         """
-        return self._schedule_step(None, per_steps, per_tokens, start)
+        now, length = self._reading(per_steps, per_tokens, start)
+        clock = self._clocks.setdefault((per_steps, per_tokens, start), Clock(now, 0))
+        return step_at(clock.read(now), length)
 
     def batches(
         self,
@@ -203,7 +204,7 @@ class Site:
         version = self.version
         # Only "seen" is read, since a distributed checkpoint takes each value from any rank.
         # It has the leads too, since such a checkpoint can't be loaded if it lacks a key.
-        leads = [*self._leads.values()] or self._settings.leads
+        leads = self._leads()
         seen = f"{version.number} {version.digest}" + (f" {json.dumps(leads)}" if leads else "")
         return {"version": version.number, "digest": version.digest, "seen": seen}
 
@@ -334,9 +335,11 @@ class Site:
         """Sends the last steps, for a loop that has nothing to train until a version holds them."""
         raise NotImplementedError
 
-    def _schedule_step(
-        self, schedule: Schedule | None, steps: int, tokens: int | None, start: int
-    ) -> int:
+    def _leads(self) -> Sequence[Lead]:
+        return self._settings.leads
+
+    def _reading(self, steps: int, tokens: int | None, start: int) -> tuple[Reading, int]:
+        """With the length of a schedule's step."""
         length = steps if tokens is None else tokens
         if not length > 0:
             raise HeadwaterError(f"a schedule's step must be positive, not {length}")
@@ -344,19 +347,7 @@ class Site:
         run = progress.steps if tokens is None else progress.tokens
         each = 1 if tokens is None else self._tokens / max(1, self._steps)
         own, judged = each * self._steps, each * self._pump.judged_steps
-        now = Reading(run - start, own, judged, progress.rewinds)
-        if schedule and is_of_another_phase(schedule, start, self._settings.leads):
-            schedule.start_again()
-        key = schedule, steps, tokens, start
-        if key not in self._clocks:
-            lead = lead_of(schedule, now, length, start, self._settings.leads)
-            self._clocks[key] = Clock(now, lead)
-            if schedule and (saved := note_of(schedule, length, start, self._settings.leads)):
-                schedule.note(saved)  # The next note then shows whether the run has gone back.
-        if schedule:
-            self._leads[key] = Lead(self._clocks[key].lead, now.run, length, start, now.rewinds)
-            schedule.note(self._leads[key])
-        return max(0, int((self._clocks[key].read(now) + 0.5) // length))
+        return Reading(run - start, own, judged, progress.rewinds), length
 
     def _count(self, tokens: SupportsIndex | None) -> int:
         """Without a count, the site counts its steps."""

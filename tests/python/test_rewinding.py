@@ -1,11 +1,9 @@
 """`headwater restore --rewind` takes the run's steps and tokens back with the weights."""
 
-from types import SimpleNamespace
-
 import numpy as np
 from command import objects, output
 from headwater import ArraySite
-from headwater.clock import Clock, Lead, Reading, lead_of
+from headwater.clock import Clock, Reading
 from local_run import LocalRun, step_until
 
 
@@ -57,9 +55,3 @@ def test_steps_that_a_site_made_alone_before_a_rewind_dont_put_it_ahead():
         known = step // 10 * 10
         judged = 400 + known if known else 0  # Dropped steps get no fate of their own.
         assert clock.read(Reading(200 + known, 400 + step, judged, rewinds=1)) == 200 + step
-
-
-def test_a_checkpoint_from_further_on_keeps_its_lead_if_the_run_has_gone_back():
-    schedule = SimpleNamespace(step=950, noted=Lead(ahead=50, run=900, length=1, start=0))
-    assert lead_of(schedule, Reading(600, 0, 0, rewinds=1), 1, 0) == 50
-    assert lead_of(schedule, Reading(600, 0, 0), 1, 0) == 350

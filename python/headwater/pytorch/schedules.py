@@ -5,6 +5,7 @@ import math
 import warnings
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import torch
@@ -20,6 +21,7 @@ from headwater.clock import Lead
 from headwater.errors import HeadwaterError
 
 SCHEDULED_KEYS = ("lr", "momentum", "betas")
+PHASE_KEYS = (*SCHEDULED_KEYS, "initial_lr", "max_lr", "min_lr", "weight_decay", "eps")
 LEAD_KEY = "headwater_lead"  # A scheduler's state_dict has all of its attributes.
 
 Values = dict[str, Any]
@@ -36,6 +38,11 @@ class Schedulers:
         self._undo_groups: State = []
         self._undo_step = math.inf
         self._run_went_back = False
+        self._began_from_initial = False
+
+    @property
+    def has_trained(self) -> bool:
+        return any(getattr(part.optimizer, "state", None) for part in self._all_parts())
 
     @property
     def step(self) -> int:
@@ -55,25 +62,66 @@ class Schedulers:
 
     def move_to(self, step: int) -> None:
         """A scheduler can't step backwards, so one that is ahead gets its earlier state back."""
-        with warnings.catch_warnings():
-            warnings.filterwarnings("ignore", "Detected call of `lr_scheduler.step")
+        with _quietly():
             if self._run_went_back and min(self.step, self._undo_step) > step:
                 self.start_again()
             elif self.step > max(step, self._undo_step):
                 _restore(self._undo + self._undo_groups + self._changes_by_loop())
-            for scheduler, stride in self._each:
-                for _ in range(_count(scheduler), min(step * stride, _last_step(scheduler))):
-                    _step(scheduler)
+            self._step_to(step)
         self._undo, self._undo_groups = self._state()
         self._undo_step = self.step
 
     def start_again(self) -> None:
         self._run_went_back = False
         self._undo_step = math.inf
-        groups = _groups_of(self._all_parts())
+        self._began_from_initial = not self._go_to_start()
+
+    def resume(self, step: int) -> None:
+        """For loaded schedulers that are to go to `step`. The loop's own cut of a rate stays."""
+        rates = _rates_of(self._all_parts())
+        lacks_optimizer = _are_close(rates, self._rates_at(0))
+        if lacks_optimizer or (self.step > step and _are_close(rates, self._rates_at(self.step))):
+            self.start_again()
+
+    def unusual_first_rates(self) -> list[float]:
+        """A new scheduler may build on the rates that an earlier one has left."""
+        rates = _rates_of(self._all_parts())
+        return [] if _are_close(rates, self._rates_at(0)) else rates
+
+    def is_beside(self, other: "Schedulers") -> bool:
+        theirs = {id(group) for group in _groups_of(other._all_parts())}
+        return any(id(group) in theirs for group in _groups_of(self._all_parts()))
+
+    def start_beside(self, other: "Schedulers") -> None:
+        """Both set one optimizer's rates, and `other` may have wiped out our step 0."""
+        for scheduler, _ in self._each if other._began_from_initial or self.step else ():
+            _restart(scheduler)
+
+    def _go_to_start(self) -> bool:
+        """Returns whether the note had the rates."""
+        groups, noted = _groups_of(self._all_parts()), self.noted
         _restore([(group, {"lr": group.get("initial_lr", group["lr"])}) for group in groups])
         for scheduler, _ in self._each:
             _restart(scheduler)
+        if not noted or len(noted.rates) != len(groups):
+            return False
+        _restore([(group, {"lr": rate}) for group, rate in zip(groups, noted.rates, strict=True)])
+        return True
+
+    def _step_to(self, step: int) -> None:
+        for scheduler, stride in self._each:
+            for _ in range(_count(scheduler), min(step * stride, _last_step(scheduler))):
+                _step(scheduler)
+
+    def _rates_at(self, step: int) -> list[float]:
+        """With no change by the loop. It leaves all as it was."""
+        own, groups = self._state()
+        with _quietly():
+            self._go_to_start()
+            self._step_to(step)
+        rates = _rates_of(self._all_parts())
+        _restore(own + groups)
+        return rates
 
     def _changes_by_loop(self) -> State:
         """What the loop has set since the last call, without the schedulers' step."""
@@ -140,29 +188,51 @@ class Computed(ABC):
 
 
 class _OfDeepSpeed(Computed):
+    _has_set_rates = False  # Its load sets only its count.
+
     @property
     def step(self) -> int:
         return int(self.key.last_batch_iteration) + 1
 
     def move_to(self, step: int) -> None:
-        if step != self.step:
+        if step != self.step or not self._has_set_rates:
             self.key.step(step - 1)
+        self._has_set_rates = True
 
 
-def schedule_of(given: object) -> Schedulers | Computed:
+def schedule_of(given: Any) -> Schedulers | Computed:
+    if type(given).__name__ == "DeepSpeedSchedulerWrapper":  # The engine steps the one inside.
+        given = given.scheduler
     if hasattr(given, "last_batch_iteration"):
         return _OfDeepSpeed(given)
-    return given if isinstance(given, Computed) else Schedulers([] if given is None else given)
+    return given if isinstance(given, Computed) else Schedulers(given)
 
 
-def scale_rates(scheduler: Any, factor: float) -> None:
-    """As if its optimizer had been made with rates that many times as high."""
-    for part in _parts(scheduler):
-        if hasattr(part, "base_lrs"):
-            part.base_lrs = [rate * factor for rate in part.base_lrs]
-    for group in _groups_of([scheduler]):
-        scaled = {key: group[key] * factor for key in ("lr", "initial_lr") if group.get(key)}
-        _restore([(group, scaled)])
+class AsBuilt:
+    """A scheduler and its optimizer's settings, from before a checkpoint was loaded into them."""
+
+    def __init__(self, scheduler: Any) -> None:
+        self._state = copy.deepcopy(scheduler.state_dict())
+        self._groups = [
+            {key: copy.deepcopy(group[key]) for key in PHASE_KEYS if key in group}
+            for group in _groups_of([scheduler])
+        ]
+
+    def put_back(self, scheduler: Any) -> None:
+        scheduler.load_state_dict(self._state)
+        _restore(list(zip(_groups_of([scheduler]), self._groups, strict=True)))
+
+
+@contextmanager
+def _quietly() -> Iterator[None]:
+    with warnings.catch_warnings():
+        warnings.filterwarnings("ignore", "Detected call of `lr_scheduler.step")
+        yield
+
+
+def _are_close(left: list[float], right: list[float]) -> bool:
+    """Within the rounding of a rate that is a tensor of float32."""
+    return all(math.isclose(*pair, rel_tol=1e-6) for pair in zip(left, right, strict=True))
 
 
 def _settings_of(groups: Iterable[Values]) -> State:
@@ -234,6 +304,8 @@ def _restart(scheduler: Any, *outer: object) -> None:
     if isinstance(scheduler, SequentialLR):
         for part in _parts(scheduler):
             part.last_epoch = -1
+            if isinstance(part, CosineAnnealingWarmRestarts):
+                part.T_i, part.T_cur = part.T_0, 0
         scheduler.last_epoch = 0
         inner = inner[:1]  # It starts each later one at its milestone.
     for each in inner:
@@ -300,6 +372,6 @@ def _restore(state: State) -> None:
     for place, saved in state:
         for key, value in saved.items():
             if key == "lr" and isinstance(place[key], torch.Tensor):  # A compiled step holds it.
-                place[key].copy_(value)
+                place[key].copy_(torch.as_tensor(value))
             else:
                 place[key] = value

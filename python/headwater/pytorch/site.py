@@ -16,12 +16,14 @@ from torch.distributed.tensor import DTensor
 from torch.optim import Optimizer
 
 from headwater import _native
+from headwater.clock import Lead
 from headwater.errors import HeadwaterError, RefusedError
 from headwater.pytorch.aliases import check_ties
 from headwater.pytorch.constants import Constants
 from headwater.pytorch.decay import Decay, DecayOption, Formulas, Rounding
 from headwater.pytorch.deepspeed import Zero, is_engine
 from headwater.pytorch.edits import Edits
+from headwater.pytorch.following import Following
 from headwater.pytorch.holdings import clear_padding, deal, fill_copies, spread
 from headwater.pytorch.inputs import Inputs
 from headwater.pytorch.lingering import Lingering
@@ -35,7 +37,6 @@ from headwater.pytorch.own_weights import OwnWeights
 from headwater.pytorch.ranks import Ranks, Vote
 from headwater.pytorch.safeguards import Masters, UnseenSteps, check_replicas
 from headwater.pytorch.samples import Values
-from headwater.pytorch.schedules import Computed, Schedulers, schedule_of
 from headwater.pytorch.tensors import Inventory, ModelTensor, Parts, Patterns, Role
 from headwater.pytorch.uneven import UnevenInputs
 from headwater.pytorch.zeros import MaskedZeros
@@ -70,7 +71,7 @@ class TorchSite(Site):
         self.tokens_per_step: int | None = None
         # Sets that and `unit` again, for a loop that can count in whichever unit the run gets.
         self._recount: Callable[[TorchSite], None] | None = None
-        self._schedulers: dict[object, Schedulers | Computed] = {}
+        self._following = Following(settings.leads, ranks.most)
         self._inventory, self._optimizers, self._ranks = inventory, optimizers, ranks
         self._unreported: list[int] = []  # The tokens of steps that the library doesn't know of.
         self._phase = Phase.OUTSIDE
@@ -140,12 +141,11 @@ class TorchSite(Site):
         That may be a list, or Accelerate's, torchtitan's or DeepSpeed's. Call it on every rank.
         """
         with self._timed():
-            given = schedule_of(scheduler)
-            known = self._schedulers.setdefault(given.key, given)
-            own = self._schedule_step(known, per_steps, per_tokens, start)
-            step = self._ranks.most(own)
-            known.move_to(step if end is None else min(step, end))
-            return step
+            if scheduler is None:
+                own = super().catch_up(per_steps=per_steps, per_tokens=per_tokens, start=start)
+                return self._ranks.most(own)
+            now, length = self._reading(per_steps, per_tokens, start)
+            return self._following.move(scheduler, now, length, start, end)
 
     @contextmanager
     def editing(self) -> Iterator[None]:
@@ -249,6 +249,9 @@ class TorchSite(Site):
                 scope.callback(self._zeros.end_step)
                 self._end_step(tokens, has_trained=any(turns))
             self._phase = Phase.OUTSIDE
+
+    def _leads(self) -> Sequence[Lead]:
+        return self._following.notes
 
     def _look(self) -> Values:
         """Judges what the loop has done to the model. Returns the sample from before that."""

@@ -2,26 +2,8 @@
 
 import pytest
 from local_run import LocalRun
-from phases import ANNEAL, Phase, check_anneal
+from phases import ANNEAL, LikeDeepSpeed, Phase, check_anneal
 from torch.optim.lr_scheduler import LambdaLR, MultiplicativeLR
-
-
-class LikeDeepSpeed:
-    """Its state is only its count."""
-
-    def __init__(self, optimizer, factor):
-        self.optimizer, self.factor = optimizer, factor
-        self.step(-1)
-
-    def step(self, last=None):
-        self.last_batch_iteration = self.last_batch_iteration + 1 if last is None else last
-        self.optimizer.param_groups[0]["lr"] = 0.001 * self.factor(self.last_batch_iteration + 1)
-
-    def state_dict(self):
-        return {"last_batch_iteration": self.last_batch_iteration}
-
-    def load_state_dict(self, state):
-        vars(self).update(state)
 
 
 @pytest.fixture

@@ -10,9 +10,10 @@ import pytest
 import torch
 import torch.distributed.checkpoint as dcp
 from accelerate import Accelerator
+from accelerate.utils.deepspeed import DeepSpeedSchedulerWrapper
 from backups import ShapedRun, back_up
 from headwater.clock import Lead
-from headwater.pytorch.schedules import Schedulers
+from headwater.pytorch.schedules import Schedulers, schedule_of
 from local_run import PATIENCE_S, LocalRun, headwater_command, step_until
 from loops import RATE, Climber
 from torch import nn
@@ -245,6 +246,16 @@ def test_accelerates_scheduler_makes_a_step_for_each_process(monkeypatch):
     follower = Schedulers(wrapped)
     follower.move_to(7)
     assert (follower.step, optimizer.param_groups[0]["lr"]) == (7, 28)
+
+
+def test_accelerates_wrapper_for_deepspeed_makes_one_step_for_all_processes(monkeypatch):
+    optimizer = make_optimizer(1.0)
+    wrapped = DeepSpeedSchedulerWrapper(kinds.LambdaLR(optimizer, float), optimizer)
+    monkeypatch.setattr(
+        "accelerate.state.AcceleratorState", lambda: SimpleNamespace(num_processes=4)
+    )
+    schedule_of(wrapped).move_to(7)
+    assert optimizer.param_groups[0]["lr"] == 7
 
 
 def test_a_scheduler_that_goes_on_without_counting_is_named():

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import random
 import sys
 import time
 import types
@@ -127,6 +128,63 @@ def test_only_a_new_phase_takes_a_new_learning_rate(any_run):
     second.train(resume_from_checkpoint=checkpoint)
     expected = [0.001 * (1 - step / 20) for step in range(20)]
     assert first.rates + second.rates == pytest.approx(expected)
+
+
+SCHEDULES = ["linear", "cosine", "constant_with_warmup", "reduce_lr_on_plateau", "greedy"]
+
+
+def drawn_job(run, dice, start):
+    """Ten steps. The scheduler and the rate come from the arguments, or the rate from the user."""
+    arguments = {"warmup_steps": dice.choice([0, 3]), "save_only_model": dice.random() < 0.4}
+    arguments |= {"learning_rate": dice.choice([1e-4, 2e-3]), "save_strategy": "steps"}
+    job = Job(run, options={"start_step": start}, max_steps=10, **arguments)
+    # As an argument, some would demand an evaluation.
+    job.trainer.args.lr_scheduler_type = dice.choice(SCHEDULES if start else SCHEDULES[:3])
+    if dice.random() < 0.4:
+        groups = [{"params": job.model.parameters()}, {"params": []}]  # As the Trainer has them.
+        job.trainer.optimizer = torch.optim.AdamW(groups, dice.uniform(1e-4, 1e-3))
+    if dice.random() < 0.3:
+        job.trainer.remove_callback(job.callback)
+        job.callback = HeadwaterCallback(start_step=start, **run.options())
+        job.trainer.add_callback(job.callback)
+    return job
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_drawn_second_phase_has_the_rates_of_the_same_job_alone(run, seed):
+    dice = random.Random(seed)
+    drawn_job(run, dice, 0).train()
+    checkpoint = (run.folder / "trainer/checkpoint-10").rename(run.folder / "checkpoint-10")
+    if dice.random() < 0.3:  # As release 0.2 saved it.
+        state = json.loads((file := checkpoint / "trainer_state.json").read_text())
+        del state["stateful_callbacks"]["headwater"]["start_step"]
+        file.write_text(json.dumps(state))
+    with Climber(run).site as watcher:
+        step_until(lambda: watcher.progress.steps == 10)
+    alone, resumed = (drawn_job(run, random.Random(f"second {seed}"), 10) for _ in range(2))
+    alone.trainer.remove_callback(alone.callback)
+    resumed.train(resume_from_checkpoint=str(checkpoint))
+    assert resumed.rates == pytest.approx(alone.train().rates)
+
+
+def test_a_job_makes_no_step_once_others_have_ended_the_run_but_saves(any_run):
+    job = Job(any_run, max_steps=30, save_strategy="steps")
+
+    def let_another_end_it(*_, **__):
+        with (other := Climber(any_run, tokens_per_step=8 * LENGTH)).site:
+            step_until(lambda: job.callback.site.progress.steps >= 30, lambda: other.climb(1))
+
+    job.on_step_end = let_another_end_it
+    job.callback.on_train_end = lambda *_, **__: job.callback.site.close()
+    assert len(job.train().rates) == 1
+    assert (any_run.folder / "trainer/checkpoint-1").exists()
+
+
+def test_a_run_that_it_begins_counts_in_the_unit_that_it_was_given(any_run):
+    Job(any_run, options={"unit": "samples"}, max_steps=5).train()
+    watcher = Climber(any_run).site
+    step_until(lambda: watcher.progress.steps == 5)
+    assert (watcher.progress.unit, watcher.progress.tokens) == ("samples", 5 * 8)
 
 
 def test_a_fast_trainer_takes_more_epochs_and_a_slow_one_fewer_steps(any_run):
