@@ -27,6 +27,7 @@
 #include "raise.h"
 #include "reading.h"
 #include "sampler.h"
+#include "termination.h"
 
 namespace headwater {
 namespace {
@@ -276,6 +277,7 @@ NB_MODULE(_native, module) {
            })
       .def("fingerprint", &Fingerprinter::fingerprint);
   module.def("fail_at_exit", FailAtExit);
+  module.def("obey_sigterm_only_from", ObeySigtermOnlyFrom);
   module.def("code_blocks", CodeBlocks);
   module.def("holder_of", [](const std::string& credentials) {
     const Identity holder = WithoutGil([&] { return TlsContext::Load(credentials); })->identity();
