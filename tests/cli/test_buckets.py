@@ -64,7 +64,8 @@ def test_a_bucket_keeps_backups_and_each_mistake_is_named(hubs, endpoint, tmp_pa
     hubs.advance("north", 1)
     output("drain", hubs.folder)
     hubs.kill("oslo")
-    _, kept = (back_up(hubs.folder, target, "--keep=1", "--local") for _ in range(2))
+    spellings = "s3://pail//a run/", target
+    _, kept = (back_up(hubs.folder, each, "--keep=1", "--local") for each in spellings)
 
     def files():
         listed = rclone(endpoint, "lsf", "--recursive", "--files-only", ":s3:pail/a run")
@@ -79,6 +80,7 @@ def test_a_bucket_keeps_backups_and_each_mistake_is_named(hubs, endpoint, tmp_pa
     assert fetched.values == back_up(hubs.folder, tmp_path / "folder", "--local").values
 
     assert "no such bucket" in refusal("backup", hubs.folder, "s3://absent/run")
+    assert 'without its ".."' in refusal("backup", hubs.folder, "s3://pail/x/../y")
     assert "has no backup" in refusal(*init("third", "s3://pail/other"))
     for name, value, cause in [
         ("AWS_SECRET_ACCESS_KEY", "wrong", "SignatureDoesNotMatch"),

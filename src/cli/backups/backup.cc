@@ -61,6 +61,13 @@ bool HasPlainName(const proto::Backup::File& file) {
   return Path(file.name()).has_extension() && Path(file.name()).filename() == file.name();
 }
 
+Result<std::uint64_t> SizeOf(const Shelf& shelf, const Shelf::Sizes& sizes, const Path& name) {
+  for (const Path& listed : {name, name.parent_path() / ""}) {
+    if (const auto found = sizes.find(listed); found != sizes.end()) return found->second;
+  }
+  return Corrupt(shelf.PathOf(name) + " is missing");
+}
+
 }  // namespace
 
 std::string PartFile(std::uint32_t part) { return fmt::format("part-{}", part); }
@@ -128,10 +135,11 @@ ShelvedBackup::ShelvedBackup(Shelf& shelf, Path folder, Shelf::Sizes sizes, Byte
 Result<ShelvedBackup> ShelvedBackup::Open(Shelf& shelf, const Shelf::Sizes& sizes,
                                           const std::string& folder) {
   const std::string name = Path(folder) / kBackupRecordFile;
-  if (!sizes.contains(name)) return Error{ErrorCode::kNotFound, shelf.PathOf(name) + " is missing"};
-  if (sizes.at(name) >= kMostRecordBytes) return Corrupt(shelf.PathOf(name) + " is far too large");
+  const Result<std::uint64_t> size = SizeOf(shelf, sizes, name);
+  HW_TRY(size);
+  if (*size >= kMostRecordBytes) return Corrupt(shelf.PathOf(name) + " is far too large");
   Bytes file;
-  HW_TRY(shelf.Get(name, {0, sizes.at(name)}, [&](ByteView piece) {
+  HW_TRY(shelf.Get(name, {0, *size}, [&](ByteView piece) {
     file.insert(file.end(), piece.begin(), piece.end());
     return Status();
   }));
@@ -148,10 +156,11 @@ Status ShelvedBackup::CheckSizes() const {
 
 Status ShelvedBackup::CheckSize(std::uint32_t part) const {
   const std::string name = folder_ / PartFile(part);
-  if (!sizes_.contains(name)) return Corrupt(shelf_->PathOf(name) + " is missing");
-  if (sizes_.at(name) == backup_.BytesOf(part)) return {};
-  return Corrupt(fmt::format("{} has {} bytes, and should have {}", shelf_->PathOf(name),
-                             sizes_.at(name), backup_.BytesOf(part)));
+  const Result<std::uint64_t> size = SizeOf(*shelf_, sizes_, name);
+  HW_TRY(size);
+  if (*size == backup_.BytesOf(part)) return {};
+  return Corrupt(fmt::format("{} has {} bytes, and should have {}", shelf_->PathOf(name), *size,
+                             backup_.BytesOf(part)));
 }
 
 Status ShelvedBackup::Read(Range shards, const ByteSink& take) const {

@@ -52,7 +52,8 @@ class BucketShelf final : public Shelf {
     Sizes sizes;
     std::istringstream lines(text);
     std::string name;
-    for (std::uint64_t size = 0; std::getline((lines >> size).ignore(), name);) sizes[name] = size;
+    for (std::uint64_t size = 0; std::getline((lines >> size).ignore(), name);)
+      sizes.emplace(name, size);
     return sizes;
   }
 
@@ -119,6 +120,9 @@ Result<std::unique_ptr<Shelf>> Shelf::OfBucket(const std::string& place) {
     return Error{ErrorCode::kInvalid,
                  fmt::format("{:?} is neither a folder nor s3://BUCKET/PATH", place)};
   }
+  const Path path = place.substr(kScheme.size());
+  if (std::find(path.begin(), path.end(), "..") != path.end())
+    return Error{ErrorCode::kInvalid, fmt::format("write {:?} without its \"..\"", place)};
   // A command that rclone ran again would repeat its output, and find its input gone.
   Rclone::Words settings{"RCLONE_RETRIES=1", "RCLONE_CONTIMEOUT=10s", "RCLONE_TIMEOUT=1m",
                          "RCLONE_S3_PROVIDER=Other", "RCLONE_S3_NO_CHECK_BUCKET=true"};
@@ -132,7 +136,9 @@ Result<std::unique_ptr<Shelf>> Shelf::OfBucket(const std::string& place) {
                                variable)};
     }
   }
-  return std::unique_ptr<Shelf>(std::make_unique<BucketShelf>(place, Rclone(std::move(settings))));
+  // An upload drops a doubled slash, and a listing doesn't.
+  const std::string clean = std::string(kScheme) + path.lexically_normal().string();
+  return std::unique_ptr<Shelf>(std::make_unique<BucketShelf>(clean, Rclone(std::move(settings))));
 }
 
 }  // namespace headwater

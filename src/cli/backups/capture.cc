@@ -185,12 +185,18 @@ Result<proto::Manifest> AskStart(HubChannel& hub, const ClusterConfig& config,
   return start;
 }
 
-Result<Backup> WriteBackup(const HeldVersion& version, bool on_budget, proto::Manifest start,
-                           const ClusterFolder& cluster, Shelf& shelf, const Path& folder) {
+Result<proto::Backup> DraftRecord(const HeldVersion& version, proto::Manifest start,
+                                  const ClusterFolder& cluster) {
   proto::Backup record;
   *record.mutable_start() = std::move(start);
+  record.mutable_start()->mutable_legacy()->mutable_version()->set_number(version.version().number);
   *record.mutable_model() = ToProto(version.tensors());
   HW_TRY(AddFiles(cluster, record));
+  return record;
+}
+
+Result<Backup> WriteBackup(const HeldVersion& version, bool on_budget, proto::Backup record,
+                           Shelf& shelf, const Path& folder) {
   HW_TRY(WriteParts(version, on_budget, shelf, folder, record));
   const Version written{version.version().number, VersionDigestOf(record)};
   // The ledger has no digest for the versions of earlier releases.

@@ -16,8 +16,12 @@ Result<Digest> AskHistory(HubChannel& hub);
 Result<proto::Manifest> AskStart(HubChannel& hub, const ClusterConfig& config,
                                  const HeldVersion& version, Statement& books);
 
-// Writes the parts side by side, and then the record.
-Result<Backup> WriteBackup(const HeldVersion& version, bool on_budget, proto::Manifest start,
-                           const ClusterFolder& cluster, Shelf& shelf, const Path& folder);
+// All of a backup's record that is known before its values are read.
+Result<proto::Backup> DraftRecord(const HeldVersion& version, proto::Manifest start,
+                                  const ClusterFolder& cluster);
+
+// Writes the parts side by side, and then the record, of which it takes a draft.
+Result<Backup> WriteBackup(const HeldVersion& version, bool on_budget, proto::Backup record,
+                           Shelf& shelf, const Path& folder);
 
 }  // namespace headwater

@@ -30,12 +30,20 @@ class FolderShelf final : public Shelf {
     HW_TRY(CheckIsFolder());
     Sizes sizes;
     const auto names = files_.List(root_);
-    HW_TRY(names);
+    // To the command, kNotFound means that the hub lacks the version.
+    if (!names.ok()) return Error{ErrorCode::kIo, names.error().message};
     for (const std::string& name : *names) {
-      if (Note(name, sizes) || !name.starts_with(folders)) continue;
+      if (Result<std::uint64_t> size = SizeOf(name); size.ok() || !name.starts_with(folders)) {
+        sizes.emplace(name, std::move(size));
+        continue;
+      }
       const auto inner = files_.List(root_ / name);
-      HW_TRY(inner);
-      for (const std::string& each : *inner) Note(Path(name) / each, sizes);
+      if (!inner.ok()) {
+        sizes.emplace(name + "/", Error{ErrorCode::kIo, inner.error().message});
+        continue;
+      }
+      for (const std::string& each : *inner)
+        sizes.emplace(Path(name) / each, SizeOf(Path(name) / each));
       // A process that was killed leaves its folder, though no file.
       if (lock_ && inner->empty()) ::rmdir((root_ / name).c_str());
     }
@@ -87,12 +95,12 @@ class FolderShelf final : public Shelf {
     return Error{ErrorCode::kInvalid, fmt::format("{} is not a folder", root_.string())};
   }
 
-  // Returns whether it is a file.
-  bool Note(const std::string& name, Sizes& sizes) const {
+  [[nodiscard]] Result<std::uint64_t> SizeOf(const Path& name) const {
     std::error_code error;
     const std::uint64_t size = std::filesystem::file_size(root_ / name, error);
-    if (!error) sizes[name] = size;
-    return !error;
+    if (!error) return size;
+    return Error{ErrorCode::kIo,
+                 fmt::format("can't examine {}: {}", PathOf(name), error.message())};
   }
 
   FileSystem& files_ = FileSystem::Real();

@@ -19,6 +19,10 @@ std::string StampOf(WallTime time) {
   return fmt::format("{:%Y%m%dT%H%M%S}.{:03}Z", fmt::gmtime(since / 1000), since % 1000);
 }
 
+bool IsDamage(const Error& error) {
+  return error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kIo;
+}
+
 }  // namespace
 
 std::string BackupFolderName(std::uint64_t version, WallTime begun_at) {
@@ -37,8 +41,9 @@ Series::Series(Shelf& shelf, Shelf::Sizes sizes) : shelf_(&shelf), sizes_(std::m
     std::smatch parts;
     if (!std::regex_search(file, parts, pattern)) continue;
     if (!folders_.empty() && folders_.back().name == parts[1]) continue;
-    folders_.push_back({std::stoull(parts[2]), parts[3], parts[1],
-                        sizes_.contains(parts.str() + kBackupRecordFile)});
+    folders_.push_back(
+        {std::stoull(parts[2]), parts[3], parts[1],
+         sizes_.contains(parts.str() + kBackupRecordFile) || sizes_.contains(parts.str())});
   }
   std::ranges::sort(folders_, std::greater());
 }
@@ -66,7 +71,7 @@ Result<ShelvedBackup> Series::OpenNewest() const {
 
 Error Series::OfferOlder(const Error& error) const {
   const std::vector<std::string> finished = Finished();
-  if (error.code != ErrorCode::kCorrupt || finished.size() < 2) return error;
+  if (!IsDamage(error) || finished.size() < 2) return error;
   return {error.code, fmt::format("{}. To take the backup before it, name {}", error.message,
                                   shelf_->PathOf(finished[1]))};
 }
@@ -79,7 +84,7 @@ Status Series::CheckIsOf(const Digest& history) const {
   }
   for (const std::string& folder : Finished()) {
     const Result<ShelvedBackup> backup = ShelvedBackup::Open(*shelf_, sizes_, folder);
-    if (!backup.ok() && backup.error().code == ErrorCode::kCorrupt) continue;
+    if (!backup.ok() && IsDamage(backup.error())) continue;
     HW_TRY(backup);
     if (FromProto((*backup)->legacy().history()) == history) return {};
     return Error{
@@ -97,28 +102,28 @@ Status Series::CheckIsWhole(const std::string& folder) const {
   return backup->CheckSizes();
 }
 
-Status Series::Sweep(WallTime before) const {
+std::vector<std::string> Series::Abandoned(WallTime before) const {
+  std::vector<std::string> names;
   for (const Folder& folder : folders_) {
-    if (!folder.finished && folder.begun_at <= StampOf(before)) HW_TRY(Remove(folder.name));
+    if (!folder.finished && folder.begun_at <= StampOf(before)) names.push_back(folder.name);
   }
-  return {};
+  return names;
 }
 
-Result<std::vector<std::string>> Series::Thin(const Digest& history, std::size_t keep,
-                                              const std::string& spared) const {
-  std::vector<std::string> removed;
+std::vector<std::string> Series::Surplus(const Digest& history, std::size_t keep,
+                                         const std::string& spared) const {
+  std::vector<std::string> names;
   std::size_t whole = 0;
   for (const std::string& folder : Finished()) {
     const Result<ShelvedBackup> backup = ShelvedBackup::Open(*shelf_, sizes_, folder);
     if (!backup.ok() || FromProto((*backup)->legacy().history()) != history) continue;
     if (whole < keep || folder == spared) {
       whole += backup->CheckSizes().ok() ? 1 : 0;
-      continue;
+    } else {
+      names.push_back(folder);
     }
-    HW_TRY(Remove(folder));
-    removed.push_back(backup->path());
   }
-  return removed;
+  return names;
 }
 
 // The record goes first, so that what is left never looks finished.

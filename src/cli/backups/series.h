@@ -25,19 +25,19 @@ class Series {
   [[nodiscard]] Status CheckIsOf(const Digest& history) const;
   [[nodiscard]] Status CheckIsWhole(const std::string& folder) const;
   [[nodiscard]] Status Remove(const std::string& folder) const;
-  // Removes the backups that were begun before that time, and never finished.
-  [[nodiscard]] Status Sweep(WallTime before) const;
-  // Removes the run's backups that are older than its newest `keep` whole ones, but for the folder
-  // `spared`. Returns their paths.
-  [[nodiscard]] Result<std::vector<std::string>> Thin(const Digest& history, std::size_t keep,
-                                                      const std::string& spared) const;
+  // The backups that were begun before that time, and never finished.
+  [[nodiscard]] std::vector<std::string> Abandoned(WallTime before) const;
+  // The run's backups that are older than its newest `keep` whole ones, but for the folder
+  // `spared`.
+  [[nodiscard]] std::vector<std::string> Surplus(const Digest& history, std::size_t keep,
+                                                 const std::string& spared) const;
 
  private:
   struct Folder {
     std::uint64_t version = 0;
     std::string begun_at;  // As in its name.
     std::string name;
-    bool finished = false;
+    bool finished = false;  // False only if a whole listing of the folder has no record.
 
     auto operator<=>(const Folder&) const = default;
   };

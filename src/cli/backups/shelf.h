@@ -17,7 +17,9 @@ using ByteSink = std::function<Status(ByteView)>;
 // A file's name is NAME or FOLDER/NAME. Several threads may call it, each for other files.
 class Shelf {
  public:
-  using Sizes = std::map<std::string, std::uint64_t>;
+  // What can't be examined is listed with its error, so that it never passes for absent. A folder
+  // that can't be listed has the name FOLDER/.
+  using Sizes = std::map<std::string, Result<std::uint64_t>>;
 
   // `place` is a folder, or s3://BUCKET/PATH.
   static Result<std::unique_ptr<Shelf>> Open(const std::string& place);

@@ -1,5 +1,6 @@
 // `headwater backup`.
 #include <fmt/format.h>
+#include <google/protobuf/util/message_differencer.h>
 
 #include <charconv>
 #include <cmath>
@@ -64,7 +65,7 @@ class Archivist {
  private:
   struct Taken {
     std::unique_ptr<HeldVersion> version;
-    proto::Manifest start;
+    proto::Backup draft;
   };
 
   Status BackUpOnce() {
@@ -77,7 +78,9 @@ class Archivist {
     HW_TRY(source);
     auto taken = Persist(timeout_, [&] { return Take(*cluster, *source); });
     HW_TRY(taken);
-    if (taken->version->version() == newest_) return {};
+    // Bars and settings can change without a new version.
+    if (newest_ && google::protobuf::util::MessageDifferencer::Equals(taken->draft, *newest_))
+      return {};
     return Write(*cluster, *std::move(taken), **shelf);
   }
 
@@ -94,7 +97,9 @@ class Archivist {
     if (std::exchange(history_, *history) != *history) books_ = Statement();
     auto start = AskStart(**hub, cluster.config, **version, books_);
     HW_TRY(start);
-    return Taken{*std::move(version), *std::move(start)};
+    auto draft = DraftRecord(**version, *std::move(start), cluster);
+    HW_TRY(draft);
+    return Taken{*std::move(version), *std::move(draft)};
   }
 
   Status Write(const ClusterFolder& cluster, Taken taken, Shelf& shelf) {
@@ -104,40 +109,49 @@ class Archivist {
     const Result<Series> before = Series::List(shelf);
     HW_TRY(before);
     HW_TRY(before->CheckIsOf(history_));
-    Warn(before->Sweep(*alone ? WallNow() : WallNow() - kLongestBackup));
+    // They go first, since the new backup may need their room.
+    for (const std::string& left :
+         before->Abandoned(*alone ? WallNow() : WallNow() - kLongestBackup))
+      Tidy(*before, left);
 
     const std::string folder = BackupFolderName(taken.version->version().number, WallNow());
-    const Result<Backup> backup = WriteBackup(*taken.version, !arguments_.local,
-                                              std::move(taken.start), cluster, shelf, folder);
+    const Result<Backup> backup =
+        WriteBackup(*taken.version, !arguments_.local, taken.draft, shelf, folder);
     taken.version.reset();
     const Result<Series> after = Series::List(shelf);
-    if (!backup.ok() && after.ok()) Warn(after->Remove(folder));
+    if (!backup.ok() && after.ok()) Tidy(*after, folder);
     HW_TRY(backup);
     HW_TRY(after);
-    HW_TRY(after->CheckIsWhole(folder));
-    newest_ = FromProto(backup->legacy().version());
-    fmt::print("wrote version {} ({}) to {}: step {}, {:.1f} MB in {:.1f} s\n", newest_->number,
-               newest_->digest.Hex(), shelf.PathOf(folder),
+    if (Status whole = after->CheckIsWhole(folder); !whole.ok()) {
+      Tidy(*after, folder);
+      return whole;
+    }
+    newest_ = std::move(taken.draft);
+    const Version version = FromProto(backup->legacy().version());
+    fmt::print("wrote version {} ({}) to {}: step {}, {:.1f} MB in {:.1f} s\n", version.number,
+               version.digest.Hex(), shelf.PathOf(folder),
                std::llround(backup->legacy().progress().steps()),
                static_cast<double>(BackupBytes(backup->layout.values())) / 1e6,
                ToSeconds(Clock::now() - began));
     if (!arguments_.keep) return {};
-    const auto removed = after->Thin(history_, *arguments_.keep, folder);
-    HW_TRY(removed);
-    for (const std::string& path : *removed) fmt::print("deleted {}\n", path);
+    for (const std::string& old : after->Surplus(history_, *arguments_.keep, folder)) {
+      if (Tidy(*after, old)) fmt::print("deleted {}\n", shelf.PathOf(old));
+    }
     return {};
   }
 
-  // A key that may not delete still makes backups.
-  static void Warn(const Status& tidied) {
-    if (!tidied.ok()) fmt::print(stderr, "warning: {}\n", tidied.error().message);
+  // Says whether the folder is gone. A key that may not delete still makes backups.
+  static bool Tidy(const Series& series, const std::string& folder) {
+    const Status removed = series.Remove(folder);
+    if (!removed.ok()) fmt::print(stderr, "warning: {}\n", removed.error().message);
+    return removed.ok();
   }
 
   const Arguments& arguments_;
   Duration timeout_;
   Digest history_;
   Statement books_;  // Kept, so that only the first backup reads the whole ledger.
-  std::optional<Version> newest_;
+  std::optional<proto::Backup> newest_;  // The last backup's draft.
 };
 
 Status RunBackup(const Arguments& arguments) {
@@ -148,10 +162,12 @@ Status RunBackup(const Arguments& arguments) {
   HW_TRY(period);
   if (arguments.version)
     return Error{ErrorCode::kInvalid, "--every takes the newest version, so leave out --version"};
-  for (;;) {
+  // A failed try may have sent a whole backup, so failures in a row slow down to the period.
+  for (Duration pause{};;) {
     const Instant began = Clock::now();
     Status status = archivist.BackUp();
     if (status.ok()) {
+      pause = {};
       std::this_thread::sleep_until(began + *period);
       continue;
     }
@@ -161,7 +177,7 @@ Status RunBackup(const Arguments& arguments) {
         (code != ErrorCode::kNotFound || !Exists(Path(arguments.dir) / kClusterFile))) {
       return status;
     }
-    const Duration pause = std::min(*period, kAgainAfterFailure);
+    pause = std::min(*period, std::max(2 * pause, kAgainAfterFailure));
     fmt::print(stderr, "warning: the backup failed, and is tried again in {:.0f} s: {}\n",
                ToSeconds(pause), status.error().message);
     std::this_thread::sleep_for(pause);

@@ -91,16 +91,22 @@ bool IsCompanion(const std::string& name) {
          !name.ends_with(".index.json");
 }
 
+// What can't be examined is read all the same, so that an error never passes for absence.
+bool MayBe(std::filesystem::file_type type, const Path& path) {
+  std::error_code error;
+  const std::filesystem::file_status status = std::filesystem::status(path, error);
+  return !std::filesystem::status_known(status) || status.type() == type;
+}
+
 }  // namespace
 
 Result<CompanionFiles> ReadCompanionFiles(const Path& folder) {
   CompanionFiles files;
-  std::error_code error;
-  if (!std::filesystem::is_directory(folder, error)) return files;
+  if (!MayBe(std::filesystem::file_type::directory, folder)) return files;
   const auto names = FileSystem::Real().List(folder);
   HW_TRY(names);
   for (const std::string& name : *names) {
-    if (!IsCompanion(name) || !std::filesystem::is_regular_file(folder / name, error)) continue;
+    if (!IsCompanion(name) || !MayBe(std::filesystem::file_type::regular, folder / name)) continue;
     Result<Bytes> bytes = ReadFile(FileSystem::Real(), folder / name);
     HW_TRY(bytes);
     files[name] = *std::move(bytes);

@@ -24,7 +24,9 @@ void CloseSoon(const std::shared_ptr<Channel>& channel) {
 
 proto::Answer FailureOf(const Error& error) {
   proto::Answer answer;
-  answer.mutable_failure()->set_lasting(error.code != ErrorCode::kUnavailable);
+  // Damage to this hub's disk is repaired from the others.
+  answer.mutable_failure()->set_lasting(error.code != ErrorCode::kUnavailable &&
+                                        error.code != ErrorCode::kCorrupt);
   answer.mutable_failure()->set_gone(error.code == ErrorCode::kNotFound);
   answer.mutable_failure()->set_message(error.message);
   return answer;
