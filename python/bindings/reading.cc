@@ -120,6 +120,15 @@ void BindVersion(nb::module_& module) {
     }
     return tensors;
   });
+  type.def("trained_types", [](const PythonVersion& self) {
+    const auto held = self.get();
+    nb::set types;
+    for (const TensorSpec& each : held->tensors()) {
+      if (!each.buffer && each.fingerprint.empty())
+        types.add(std::string(FactsOf(each.dtype).name));
+    }
+    return types;
+  });
   type.def("shards", [](const PythonVersion& self) {
     return PythonShards(std::make_shared<ShardStream>(self.get()), "this read has ended");
   });

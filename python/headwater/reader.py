@@ -5,7 +5,7 @@ import logging
 import math
 import operator
 import time
-from collections.abc import Callable, Generator, Iterator, Mapping
+from collections.abc import Callable, Collection, Generator, Iterator, Mapping
 from contextlib import closing
 from typing import TYPE_CHECKING, Any, NamedTuple, SupportsFloat, TypeVar
 
@@ -87,11 +87,14 @@ class HeldVersion:
             arrays[name].reshape(-1)[first : first + len(values)] = values
         return arrays
 
-    def load_into(self, model: "nn.Module") -> None:
-        """Overwrites the model's tensors where they are. If it fails, some may be overwritten."""
+    def load_into(self, model: "nn.Module", local: Collection[str] = ()) -> None:
+        """Overwrites the model's tensors where they are. If it fails, some may be overwritten.
+
+        `local` names the model's parameters that the run doesn't have, as for `headwater.join`.
+        """
         from headwater.pytorch.loading import load_version
 
-        load_version(self, model)
+        load_version(self, model, local)
 
     def report(self, figures: Mapping[str, SupportsFloat], within_s: float = math.inf) -> None:
         """Waits until the ledger has the figures. The one named "loss" judges the version."""
@@ -136,7 +139,9 @@ class Reader:
             number = operator.index(number)
         return HeldVersion(self._native, self._persist(lambda: self._native.hold(number)))
 
-    def follow(self, model: "nn.Module | None" = None) -> Iterator[HeldVersion]:
+    def follow(
+        self, model: "nn.Module | None" = None, local: Collection[str] = ()
+    ) -> Iterator[HeldVersion]:
         """Gives ever newer versions, and waits through outages. It never ends by itself.
 
         Each version is loaded into `model` first, and is held until the loop takes the next. A
@@ -145,7 +150,7 @@ class Reader:
         last, trouble = None, ""
         while True:
             try:
-                version = self._take_next(last, model)
+                version = self._take_next(last, model, local)
             except UnavailableError as error:
                 if str(error) != trouble:
                     say(logging.WARNING, f"waiting for a version to read: {error}")
@@ -157,14 +162,16 @@ class Reader:
             with version:
                 yield version
 
-    def _take_next(self, last: int | None, model: "nn.Module | None") -> HeldVersion | None:
+    def _take_next(
+        self, last: int | None, model: "nn.Module | None", local: Collection[str]
+    ) -> HeldVersion | None:
         held = self._native.hold(None) if last is None else self._native.hold_next(last)
         if held is None:
             return None
         version = HeldVersion(self._native, held)
         try:
             if model is not None:
-                version.load_into(model)
+                version.load_into(model, local)
         except BaseException:
             version.close()
             raise

@@ -134,17 +134,17 @@ def config_of(model: Any, vocabulary: int | None) -> dict[str, object]:
 
 
 def _rope_scaling_of(model: Any) -> dict[str, object] | None:
-    """The model doesn't keep its factor, but its slowest frequency is divided by that."""
+    """A job may scale the table itself. Its slowest frequency is divided by the factor."""
     rope = model.rotary_pos_emb if model.position_embedding_type == "rope" else None
     if rope is None or model.rotary_percent != 1 or rope.seq_len_interpolation_factor:
         raise NoCounterpartError("other positions than RoPE on whole heads, uninterpolated")
-    if not model.rotary_scaling:
-        return None
     width = model.config.kv_channels
     plain = model.rotary_base ** -(torch.arange(0, width, 2, device=rope.inv_freq.device) / width)
     factor = round(float(plain[-1] / rope.inv_freq[-1]), 3)
     if not torch.allclose(rope._apply_scaling(plain, factor), rope.inv_freq, rtol=1e-3, atol=0):
         raise NoCounterpartError("this scaling of RoPE")
+    if factor == 1:
+        return None
     bands = {"low_freq_factor": 1, "high_freq_factor": 4, "original_max_position_embeddings": 8192}
     return {"rope_type": "llama3", "factor": factor, **bands}
 

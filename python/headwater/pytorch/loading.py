@@ -1,6 +1,7 @@
 """Writes a version into a PyTorch model, a shard at a time."""
 
 from collections import defaultdict
+from collections.abc import Collection, Iterator
 from contextlib import closing
 from typing import NamedTuple
 
@@ -36,11 +37,11 @@ class Target(NamedTuple):
         whole[tuple(map(torch.from_numpy, indexes))] = values.to(whole)
 
 
-def load_version(version: HeldVersion, model: nn.Module) -> None:
+def load_version(version: HeldVersion, model: nn.Module, local: Collection[str]) -> None:
     """A model that isn't the run's is refused before any of it is written."""
     if not isinstance(model, nn.Module):
         raise HeadwaterError(f"the model is a {type(model).__name__}; give a torch.nn.Module")
-    inventory = Inventory(model, (), (), {}, {}, trains=False)
+    inventory = Inventory(model, (), local, {}, {}, trains=False)
     if inventory.shards or any(isinstance(each.value, DTensor) for each in inventory.tensors):
         raise HeadwaterError(
             "a version can't be loaded into a sharded model; use a whole model, or take each "
@@ -67,16 +68,25 @@ def _find_targets(inventory: Inventory, specs: list[TensorSpec]) -> dict[str, li
     for naming in possible_namings(inventory):
         for tensor in inventory.tensors:
             tensor.saved = naming.get(tensor)
-        targets, misfits = _match(inventory, specs)
-        if not misfits:
-            return targets
-        tries.append(misfits)
+        for prefixes in _prefixes(inventory, specs):
+            targets, misfits = _match(inventory, specs, *prefixes)
+            if not misfits:
+                return targets
+            tries.append(misfits)
     misfits = min(tries, key=len)
     raise HeadwaterError(f"the model isn't the run's: {misfits[0]} ({len(misfits)} in all)")
 
 
+def _prefixes(inventory: Inventory, specs: list[TensorSpec]) -> Iterator[tuple[str, str]]:
+    """To take from the run's names and to give them, as either model may lie in a wrapper."""
+    yield "", ""
+    yield specs[0].name.partition(".")[0] + ".", ""
+    for first in inventory.tensors[:1]:
+        yield "", first.name.partition(".")[0] + "."
+
+
 def _match(
-    inventory: Inventory, specs: list[TensorSpec]
+    inventory: Inventory, specs: list[TensorSpec], dropped: str, added: str
 ) -> tuple[dict[str, list[Target]], list[str]]:
     """The targets of each of the run's tensors, and what doesn't fit."""
     places = [Target(each, part) for each in inventory.tensors for part in each.parts(each.shape)]
@@ -89,7 +99,8 @@ def _match(
     filled: dict[int, str] = {}
     misfits = []
     for spec in (each for each in specs if not (each.fingerprint and each.is_buffer)):
-        found = {named[name] for name in (spec.name, *spec.aliases) if name in named}
+        names = (added + name.removeprefix(dropped) for name in (spec.name, *spec.aliases))
+        found = {named[name] for name in names if name in named}
         if not found:
             misfits.append(f"it has no {spec.name!r}")
         for index in found:
@@ -99,8 +110,9 @@ def _match(
                 misfits.append(f"it ties {spec.name!r} to {filled[index]!r}")
             targets[spec.name].append(places[index])
     misfits += [
-        f"the run has no {part.name!r}. Freeze that parameter if it is meant to stay as it is"
+        f"the run has no {part.name!r}. Name it in local= if it is meant to stay as it is"
         for index, (tensor, part) in enumerate(places)
-        if tensor.role is Role.PARAMETER and index not in filled
+        if tensor.role is not Role.LOCAL and isinstance(tensor.found, nn.Parameter)
+        if index not in filled
     ]
     return targets, misfits

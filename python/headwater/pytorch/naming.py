@@ -132,7 +132,10 @@ def _trace(inventory: Inventory, standing: dict[str, Traced]) -> Saved:
         for name in slots:
             saved.pop(name, None)
         for key, value in theirs.items():
-            saved[prefix + ".".join(word for word in key.split(".") if word not in WRAPPED)] = value
+            name = prefix + ".".join(word for word in key.split(".") if word not in WRAPPED)
+            # Any values may have been written into a new tensor, so it counts as computed.
+            is_new = name in slots and type(value) is torch.Tensor
+            saved[name] = standing[name] + 0 if is_new else value
     return saved
 
 

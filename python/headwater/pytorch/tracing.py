@@ -28,6 +28,7 @@ class Traced(torch.Tensor):
     like: torch.Tensor
     sources: frozenset[str]
     steps: tuple[Step, ...] | None
+    views: list["Traced"]  # All that share its memory, itself too.
 
     __torch_function__ = torch._C._disabled_torch_function_impl  # type: ignore[assignment]
 
@@ -37,12 +38,18 @@ class Traced(torch.Tensor):
 
     @classmethod
     def _made(
-        cls, like: torch.Tensor, sources: frozenset[str], steps: tuple[Step, ...] | None
+        cls,
+        like: torch.Tensor,
+        sources: frozenset[str],
+        steps: tuple[Step, ...] | None,
+        base: "Traced | None" = None,
     ) -> "Traced":
         made: Traced = torch.Tensor._make_wrapper_subclass(
             cls, like.shape, like.stride(), dtype=like.dtype, device=torch.device("cpu")
         )
         made.like, made.sources, made.steps = like, sources, steps
+        made.views = [] if base is None else base.views
+        made.views.append(made)
         return made
 
     @classmethod
@@ -54,14 +61,15 @@ class Traced(torch.Tensor):
         likes, options = tree_map_only(torch.Tensor, _like, (given, named or {}))
         found = operation(*likes, **options | ({"device": "meta"} if "device" in options else {}))
         kind, before = operation.overloadpacket, traced[0].steps
-        if operation._schema.is_mutable:
-            traced[0].sources, traced[0].steps = sources, None
+        for view in traced[0].views if operation._schema.is_mutable else ():
+            view.sources, view.steps = sources, None
+        base = traced[0] if operation.is_view else None
 
         def made(like: torch.Tensor, result: int | None = None) -> Traced:
             if before is None or kind not in (*COPIES, *RESHAPES, *SELECTS, *MOVES):
-                return cls._made(like, sources, None)
+                return cls._made(like, sources, None, base)
             step = aten.reshape if kind in RESHAPES else operation, tuple(likes[1:]), result
-            return cls._made(like, sources, before if kind in COPIES else (*before, step))
+            return cls._made(like, sources, before if kind in COPIES else (*before, step), base)
 
         if isinstance(found, list):
             return [made(each, result) for result, each in enumerate(found)]

@@ -6,6 +6,7 @@
 
 #include "base/convert.h"
 #include "base/try.h"
+#include "cli/models/companion_files.h"
 #include "store/records.h"
 
 namespace headwater {
@@ -57,9 +58,7 @@ bool MayStartARun(proto::Manifest start) {
   return start.ByteSizeLong() == 0;
 }
 
-bool HasPlainName(const proto::Backup::File& file) {
-  return Path(file.name()).has_extension() && Path(file.name()).filename() == file.name();
-}
+bool HasPlainName(const proto::Backup::File& file) { return IsCompanionName(file.name()); }
 
 Result<std::uint64_t> SizeOf(const Shelf& shelf, const Shelf::Sizes& sizes, const Path& name) {
   for (const Path& listed : {name, name.parent_path() / ""}) {

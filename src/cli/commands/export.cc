@@ -45,7 +45,34 @@ Result<std::vector<TensorSpec>> AskLateConstants(const ClusterFolder& cluster, c
   return FromProto(answer->findings().late_constants());
 }
 
-Status Write(const ClusterFolder& cluster, const Model& model, const ExportOptions& options,
+// A run that release 0.3 began has the names only in its first weights. Empty if they aren't here.
+std::set<std::string> FirstNames(const ClusterFolder& cluster, CompanionFiles& files) {
+  std::set<std::string> names = TakeTensorNames(files);
+  if (!files.contains(kConfigFile)) return {};
+  if (!names.empty()) return names;
+  const Result<SavedModel> first = SavedModel::Open(cluster.dir / kFirstWeightsFile);
+  if (first.ok()) return NamesIn(*first);
+  fmt::print(stderr,
+             "note: the tensors get the sites' names. If the sites wrap the model, copy the run's "
+             "{} to {}, and export again\n",
+             kFirstWeightsFile, cluster.dir.string());
+  return {};
+}
+
+// `from_pretrained` makes them up, if the configuration asks for them.
+void WarnOfLeftOut(std::set<std::string> first, const Naming& naming, const Model& model) {
+  for (const TensorSpec& tensor : model.tensors) {
+    first.erase(naming.InFile(tensor.name));
+    for (const std::string& alias : tensor.aliases) first.erase(naming.InFile(alias));
+  }
+  if (first.empty()) return;
+  fmt::print(stderr,
+             "warning: the first weights have {:?}, but the run doesn't ({} in all). If the model "
+             "of {} needs them, load the export with strict=False into the first model\n",
+             *first.begin(), first.size(), kConfigFile);
+}
+
+Status Write(const ClusterFolder& cluster, const Model& model, ExportOptions& options,
              const Arguments& arguments) {
   const Path out = arguments.out;
   if (std::error_code error;
@@ -58,8 +85,13 @@ Status Write(const ClusterFolder& cluster, const Model& model, const ExportOptio
                                      ? CompanionFiles()
                                      : ReadCompanionFiles(cluster.dir / kModelFilesFolder);
   HW_TRY(files);
-  return WriteModelFolder(model, options, {cluster.config.first_weights, *std::move(files)}, folder,
-                          static_cast<std::uint64_t>(arguments.shard_gb * 1e9));
+  // The configuration fits only the names of the weights that it came with.
+  const std::set<std::string> first = FirstNames(cluster, *files);
+  options.naming = Naming::Of(first, model.tensors);
+  HW_TRY(WriteModelFolder(model, options, {cluster.config.first_weights, *std::move(files)}, folder,
+                          static_cast<std::uint64_t>(arguments.shard_gb * 1e9)));
+  WarnOfLeftOut(first, options.naming, model);
+  return {};
 }
 
 Status RunExport(const Arguments& arguments) {

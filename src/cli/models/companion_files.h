@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -11,12 +12,22 @@
 
 namespace headwater {
 
+inline constexpr const char* kConfigFile = "config.json";
+
 using CompanionFiles = std::map<std::string, Bytes>;
 
-// Empty if there is no such folder.
+// Whether it is the name of a file in a folder or in one of its subfolders, and isn't hidden.
+bool IsCompanionName(const Path& name);
+
+// Empty if there is no such folder. If it has weights and a configuration, one more file lists the
+// weights' names.
 Result<CompanionFiles> ReadCompanionFiles(const Path& folder);
+// Removes that list, and gives it. Empty if there is none.
+std::set<std::string> TakeTensorNames(CompanionFiles& files);
 // Writes those that `folder` lacks.
 Status AddCompanionFiles(const CompanionFiles& files, const Path& folder);
+// `from_pretrained` casts all weights to the type that the configuration names.
+Status SetTypeInConfig(const Path& folder, DType dtype);
 
 // What a run brings to an export's folder.
 struct Companions {

@@ -50,6 +50,12 @@ Status CheckDigest(const SavedModel::Part& part, const char* key, const Digest& 
       part.path.filename().string(), key, kChecksum, kVersionDigest));
 }
 
+Status CheckChecksum(const SavedModel::Part& part) {
+  const Result<Digest> found = DigestOfRange(*part.file, part.data);
+  HW_TRY(found);
+  return CheckDigest(part, kChecksum, *found);
+}
+
 Result<Layout> LayoutOfExport(const SavedModel& checkpoint, const std::string& list) try {
   std::vector<TensorSpec> tensors;
   for (const nlohmann::json& listed : nlohmann::json::parse(list)) {
@@ -116,6 +122,22 @@ Status CheckSource(const TensorSpec& tensor, const Entry* entry) {
                            fmt::join(tensor.shape, ", "))};
 }
 
+// The run would keep only one of two tensors that a site ties. Their first values tell.
+Status CheckTie(const SavedModel& saved, const Entry& source, const Entry* other,
+                const std::string& name, const std::string& alias) {
+  if (other == nullptr || !other->holds_weights() || !source.holds_weights()) return {};
+  std::vector<float> values(
+      std::min<std::uint64_t>({kBlockValues, source.values(), other->values()}));
+  std::vector<float> others = values;
+  HW_TRY(saved.Read(source, {}, 0, values));
+  HW_TRY(saved.Read(*other, {}, 0, others));
+  if (values == others) return {};
+  return Error{ErrorCode::kRefused,
+               fmt::format("this site ties {:?} to {:?}, but they differ in the model that the run "
+                           "starts from (`headwater init --from`). Build the same model here",
+                           alias, name)};
+}
+
 }  // namespace
 
 Result<FirstModel> FirstModel::Open(const Path& path) {
@@ -154,9 +176,7 @@ Status FirstModel::CheckExport(std::uint32_t stripes) const {
       layout_->tensors(), [](const TensorSpec& tensor) { return tensor.dtype == DType::kFloat32; });
   for (const SavedModel::Part& part : saved_.parts()) {
     if (part.metadata.contains(kChecksum)) {
-      const Result<Digest> found = DigestOfRange(*part.file, part.data);
-      HW_TRY(found);
-      HW_TRY(CheckDigest(part, kChecksum, *found));
+      HW_TRY(CheckChecksum(part));
     } else if (exact) {
       HW_TRY(CheckDigest(part, kVersionDigest, DigestOfParts(shards)));
     }
@@ -167,6 +187,12 @@ Status FirstModel::CheckExport(std::uint32_t stripes) const {
 // Any tensor of floats may turn out to be a parameter. Scalars are left out of the size, since
 // models save a mask's "minus infinity" as one.
 Status FirstModel::CheckValues() const {
+  bool is_a_version = true;
+  for (const SavedModel::Part& part : saved_.parts()) {
+    if (part.metadata.contains(kChecksum)) HW_TRY(CheckChecksum(part));
+    is_a_version &= part.metadata.contains(kChecksum);
+  }
+  if (is_a_version) return {};  // Its buffers may be infinite.
   double squares = 0;
   std::uint64_t count = 0;
   std::vector<float> piece;
@@ -229,7 +255,16 @@ Result<FirstModel::Sources> FirstModel::SourcesOf(const std::vector<TensorSpec>&
 }
 
 Status FirstModel::Fits(const Layout& layout) const {
-  HW_TRY(SourcesOf(layout.tensors()));
+  const Result<Sources> sources = SourcesOf(layout.tensors());
+  HW_TRY(sources);
+  const Naming naming = Naming::Of(saved_, layout.tensors());
+  for (std::size_t index = 0; index < sources->size(); ++index) {
+    const TensorSpec& tensor = layout.tensors()[index];
+    if ((*sources)[index] == nullptr) continue;
+    for (const std::string& alias : tensor.aliases) {
+      HW_TRY(CheckTie(saved_, *(*sources)[index], naming.Find(saved_, alias), tensor.name, alias));
+    }
+  }
   return {};
 }
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <regex>
+#include <set>
 
 #include "base/digest.h"
 #include "base/dtypes.h"
@@ -220,6 +221,17 @@ std::vector<std::vector<Slot>> ShardsOf(const std::vector<Slot>& slots, std::uin
   return shards;
 }
 
+// The one in which a loader rounds none of the trained values.
+DType TypeToLoad(const std::vector<std::vector<Slot>>& shards) {
+  std::set<DType> types;
+  for (const std::vector<Slot>& shard : shards) {
+    for (const Slot& slot : shard) {
+      if (!slot.tensor->buffer && slot.entry == nullptr) types.insert(slot.dtype);
+    }
+  }
+  return types.size() == 1 ? *types.begin() : DType::kFloat32;
+}
+
 // Loaders prefer kModelFile to an index, so the one step is that file's coming or going, or else
 // the index's replacement. No moment has one model's weights beside another's configuration.
 Status WriteFolder(const Model& model, const ExportOptions& options, const Companions& companions,
@@ -232,6 +244,8 @@ Status WriteFolder(const Model& model, const ExportOptions& options, const Compa
   HW_TRY(handover);
   Header metadata = MetadataOf(model, options.run);
   metadata[kCompanionList] = handover->record;
+  // It then starts a run as any folder of transformers does, whatever that run wraps or freezes.
+  if (companions.files.contains(kConfigFile)) metadata.erase(kTensorList);
   const auto remove_stale = [&]() -> Status {
     for (const std::string& name : handover->stale) {
       HW_TRY(files.Remove(folder / name));
@@ -253,6 +267,7 @@ Status WriteFolder(const Model& model, const ExportOptions& options, const Compa
     HW_TRY(files.Remove(folder / kModelFile));
   }
   HW_TRY(AddCompanionFiles(companions.files, folder));
+  HW_TRY(SetTypeInConfig(folder, TypeToLoad(shards)));
   const auto names = files.List(folder);
   HW_TRY(names);
   for (const std::string& name : *names) {

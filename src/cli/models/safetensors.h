@@ -6,6 +6,7 @@
 
 #include "cli/models/companion_files.h"
 #include "cli/models/frozen_tensors.h"
+#include "cli/models/naming.h"
 #include "client/reader/model_stream.h"
 #include "store/file_system.h"
 
@@ -26,6 +27,7 @@ struct ExportOptions {
   bool repeat_tied = false;
   FrozenTensors frozen;
   ModelStream stream;  // If the model doesn't have its values yet.
+  Naming naming;
 };
 
 // Of the option --dtype. Nothing if `name` is empty.

@@ -41,7 +41,8 @@ Result<std::vector<Slot>> SlotsOf(const Model& model, const ExportOptions& optio
     if (Outgrows(slot, model)) slot.dtype = DType::kFloat32;
     std::vector names{tensor.name};
     if (options.repeat_tied) std::ranges::copy(tensor.aliases, std::back_inserter(names));
-    for (const std::string& name : names) {
+    for (const std::string& own : names) {
+      const std::string name = options.naming.InFile(own);
       if (!taken.insert(name).second) {
         return Invalid(fmt::format("the name {:?} would be in the file twice", name));
       }

@@ -52,12 +52,15 @@ def test_a_version_goes_into_the_runs_model_in_any_form_and_into_no_other(run):
         (network(6), "has the shape"),
         (network()[:2], "it has no '2.weight'"),
         (network().append(nn.Linear(1, 1)), "the run has no '5.weight'"),
+        (network().append(nn.Linear(1, 1)).requires_grad_(False), "the run has no '5.weight'"),
         (other_base, "frozen tensor '4.weight' differs"),
     ]:
         before = copy.deepcopy(model)
         with pytest.raises(headwater.HeadwaterError, match=cause):
             version.load_into(model)
         assert_same(model, before)
+    version.load_into(larger := network().append(nn.Linear(1, 1)), local=["5"])
+    assert_same(larger[:5], expected)
 
 
 def test_experts_that_the_run_has_one_by_one_go_into_their_fused_tensors(tmp_path):
@@ -112,6 +115,16 @@ def test_the_evaluator_predicts_each_token_of_a_long_file_once():
     rows = [tokens[None, first : first + 9] for first in range(0, 49, 8)]
     expected = sum(model(row, labels=row).loss.item() * (row.numel() - 1) for row in rows)
     assert evaluator.summed_loss(model, tokens, 8, 4) == pytest.approx(expected, 1e-5)
+
+
+@pytest.mark.parametrize("context", [4, 16])
+def test_the_evaluator_joins_no_rows_of_an_array(tmp_path, context):
+    model, rows = gpt().eval(), torch.arange(35).view(5, 7)
+    np.save(tmp_path / "rows.npy", rows)
+    pieces = [rows] if context > 7 else [rows[:, :5], rows[:, 4:]]
+    losses = (model(x, labels=x.contiguous()).loss.item() * (x.shape[1] - 1) / 6 for x in pieces)
+    sets = {"rows": evaluator.read_tokens(tmp_path / "rows.npy", "model", 64)}
+    assert evaluator.measure(model, sets, context, 4)["loss"] == pytest.approx(sum(losses), 1e-5)
 
 
 @pytest.mark.parametrize("ids", [[1], [1, 64], [-1, 2], [0.5, 1.5]])

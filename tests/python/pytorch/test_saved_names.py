@@ -123,8 +123,28 @@ def test_a_refusal_names_the_difference_under_each_naming(exact):
         train(exact, fused(0))
 
 
+def with_rows_exchanged(copy, weights):
+    copy[:2] = weights[:2].flip(0)
+    copy[2:] = weights[2:]
+    return copy
+
+
+def scaled_through_its_data(weights):
+    (copy := weights.clone()).data.mul_(2)
+    return copy
+
+
 @pytest.mark.parametrize(
-    "change", [torch.t, torch.neg, lambda x: x.flip(0), lambda x: torch.cat([x, x])]
+    "change",
+    [
+        torch.t,
+        torch.neg,
+        lambda x: x.flip(0),
+        lambda x: torch.cat([x, x]),
+        lambda x: with_rows_exchanged(x.clone(), x),
+        lambda x: with_rows_exchanged(torch.empty(4, 4), x),
+        scaled_through_its_data,
+    ],
 )
 def test_a_save_that_cannot_be_followed_is_refused_until_it_has_a_place(exact, change):
     model = nn.Linear(4, 4)

@@ -76,9 +76,16 @@ def scaled_rope_is_in_the_configuration():
     model = unwrap_model(Job(PLAIN).model[0])
     rope = {"position_embedding_type": "rope", "rope_scaling": True, "rope_scaling_factor": 32}
     scaled = GPTModel(model.config, model.transformer_layer_spec, 264, 32, rotary_base=5e5, **rope)
-    config = AutoConfig.for_model(**config_of(scaled, WORDS))
-    theirs = AutoModelForCausalLM.from_config(config).model.rotary_emb.inv_freq
-    torch.testing.assert_close(theirs, scaled.rotary_pos_emb.inv_freq, rtol=1e-5, atol=0)
+    assert config_of(model, WORDS)["rope_scaling"] is None
+    table = model.rotary_pos_emb
+    table.inv_freq = table._apply_scaling(table.inv_freq)  # By the job itself.
+    for each in (scaled, model):
+        config = AutoConfig.for_model(**config_of(each, WORDS))
+        theirs = AutoModelForCausalLM.from_config(config).model.rotary_emb.inv_freq
+        torch.testing.assert_close(theirs, each.rotary_pos_emb.inv_freq, rtol=1e-5, atol=0)
+    table.inv_freq = table.inv_freq / 2
+    with pytest.raises(headwater.HeadwaterError, match="this scaling of RoPE"):
+        config_of(model, WORDS)
 
 
 def mistakes_are_named():
