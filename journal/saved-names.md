@@ -47,4 +47,4 @@ So if the two forms differ only in frozen tensors, the published one is tried fi
 Two stages' copies of a tied embedding were coded as two tensors, and drifted 0.4% of their way apart in 400 steps. `Place(name=...)` already declared the tie, but nothing asked for it.
 Tying equal tensors by themselves was turned down: a model's layout must not depend on its values, and two stages with one seed have equal first layers.
 Comparing after the first step is certain, but by then version 0 has both tensors. So `join` refuses equal matrices in different kinds of module, before it dials.
-Copies in modules of one kind go unnoticed.
+Copies in modules of one kind are [refused once they have moved alike](bugs/tied-stages-drift.md).

@@ -28,6 +28,8 @@ from headwater.pytorch.tensors import Inventory, ModelTensor, Role
 # Machines may compute the same tensor with different last bits.
 TOLERANCE = 1e-5
 PIECE_VALUES = 2**24
+NUMBERS = 5  # In a fingerprint. An unsaved table's is followed by that of its beginning.
+NARROW_TYPES = {torch.finfo(each).eps: each for each in (torch.bfloat16, torch.float16)}
 
 Fingerprint = list[float]  # As in src/numeric/fingerprint.h.
 
@@ -41,6 +43,25 @@ def fingerprint(tensor: torch.Tensor) -> Fingerprint:
     for piece in torch.split(rows, max(1, PIECE_VALUES // max(1, rows.shape[1]))):
         taker.add(piece.cpu().float().contiguous())
     return taker.fingerprint()
+
+
+def _beginning_of(table: torch.Tensor) -> Fingerprint:
+    """Its width, and a fingerprint of its first two rows, which a longer context leaves alone.
+
+    The scale is logarithmic, as RoPE's frequencies are, so that a change of the low ones shows.
+    """
+    if not (table.is_floating_point() or table.is_complex()) or table.layout != torch.strided:
+        return []
+    half = torch.finfo(torch.float16)
+    rows = plain(table[(slice(2),) * (table.ndim - 1)]).float().clamp(half.min, half.max)
+    return [math.prod(table.shape[-1:]), *fingerprint((rows / half.smallest_normal).asinh())[1:]]
+
+
+def _begin_apart(ours: Fingerprint, theirs: Fingerprint) -> bool:
+    """Whether two beginnings of one width differ by more than any type's rounding."""
+    if not (ours and theirs and ours[0] == theirs[0] and ours[1] and theirs[1]):
+        return False  # With no norm, it is a cache that is still empty.
+    return not _agree(ours, theirs, max(NARROW_TYPES))
 
 
 def _declared_piece(tensor: ModelTensor) -> Piece | range | None:
@@ -86,24 +107,31 @@ def _checksum(tensor: torch.Tensor) -> tuple[object, ...]:
     return tensor.dtype, tensor.shape, int(words.sum()), as_values(spread_over(tensor)).tobytes()
 
 
-def _agree(ours: Fingerprint, theirs: Fingerprint) -> bool:
+def _agree(ours: Fingerprint, theirs: Fingerprint, tolerance: float = TOLERANCE) -> bool:
     if len(ours) != len(theirs):
         return False
     rounding = 0.0 if ours[0] == theirs[0] else max(ours[0], theirs[0])
-    limit = max(TOLERANCE, rounding) * ours[1]
+    limit = max(tolerance, rounding) * ours[1]
     pairs = zip(ours[1:], theirs[1:], strict=True)
     return all(abs(left - right) <= limit for left, right in pairs)
 
 
+def _type_to_compare(own: torch.dtype, runs: Fingerprint | None) -> torch.dtype:
+    """fp32 values round to the very ones that the run has in 16 bits, and so need no allowance."""
+    return NARROW_TYPES.get(runs[0], own) if runs and own == torch.float32 else own
+
+
 def has_fingerprint(whole: torch.Tensor, part: Part, runs: Fingerprint) -> bool:
-    return _agree(fingerprint(_values_of(part, whole)), runs)
+    values = _values_of(part, whole)
+    return _agree(fingerprint(values.to(_type_to_compare(values.dtype, runs))), runs)
 
 
 class Constants:
     """Frozen weights must be the run's, from the first step on: a framework may load them late.
+    After that they are compared with themselves, since the run may have them in a coarser type.
 
-    An unsaved buffer is no part of a model's state, and may follow the job or the machine. So one
-    that differs at joining only gets a warning.
+    An unsaved buffer may follow the job's context or the machine. So it is compared only at
+    joining, and only its beginning must be the run's.
     """
 
     def __init__(self, inventory: Inventory, ranks: Ranks) -> None:
@@ -112,8 +140,8 @@ class Constants:
         self._sampler = Sampler()
         self._sample = self._sampler.take([tensor.value for tensor in self._frozen])
         self._taken: dict[object, dict[str, Fingerprint]] = {}
-        self.own = self._of_site(inventory.having(Role.FROZEN, Role.UNSAVED))
         self._runs: dict[str, Fingerprint] = {}
+        self.own = self._of_site(inventory.having(Role.FROZEN, Role.UNSAVED))
         self._agreed_once = self._is_changed = False
 
     def add_to(self, native: Site) -> None:
@@ -126,15 +154,29 @@ class Constants:
         """`runs` are version 0's, or else the first that the run got for each of ours."""
         self._runs = runs
         unsaved = {each.run_name: each.name for each in self._inventory.having(Role.UNSAVED)}
-        for name in sorted((runs.keys() ^ self.own.keys()) - unsaved.keys()) if runs else ():
+        exempt = {*unsaved, *(each.run_name for each in self._inventory.having(Role.LOCAL))}
+        if runs.keys() <= unsaved.keys():  # Release 0.3 gave a run none of ZeRO-3's frozen tensors.
+            ranged = (each for each in self._frozen if each.copy is not None)
+            exempt |= {part.name for each in ranged for part in each.parts(each.shape)}
+        for name in sorted((runs.keys() ^ self.own.keys()) - exempt) if runs else ():
             if not self._inventory.is_local(name):
                 raise RefusedError(
                     f"{name!r} is only in {'the run' if name in runs else 'this site'}'s model; "
                     f"build the same model everywhere, or pass local=[{name!r}]"
                 )
-        others = [
-            name for key, name in unsaved.items() if not _agree(self.own[key], runs.get(key, []))
-        ]
+        apart, others = [], []
+        for key, name in unsaved.items():
+            ours, theirs = self.own[key], runs.get(key, [])
+            if _begin_apart(ours[NUMBERS:], theirs[NUMBERS:]):
+                apart.append(name)
+            elif not _agree(ours[:NUMBERS], theirs[:NUMBERS]):
+                others.append(name)
+        for name in (name for theirs in self._ranks.gather(apart) for name in theirs):
+            raise RefusedError(
+                f"the unsaved buffer {name!r} has other values than the run's, so this is another "
+                "model. Give all sites the same settings, such as RoPE's base. If the buffer is "
+                f"meant to differ, as in a new phase or as a cache, pass local=[{name!r}]"
+            )
         if runs and others:
             say(
                 logging.WARNING,
@@ -152,7 +194,11 @@ class Constants:
 
     def check(self) -> None:
         """Reads all the frozen weights. Every rank must call it."""
-        self._check(self._of_site(self._frozen))
+        found = self._of_site(self._frozen)
+        if self._agreed_once:
+            self._check_unchanged(found)
+        else:
+            self._check_against_run(found)
         self._sample = self._sampler.take([tensor.value for tensor in self._frozen])
         self._agreed_once, self._is_changed = True, False
 
@@ -161,14 +207,15 @@ class Constants:
         if self._agreed_once and not self.changed(Readings()):
             plains = (each for each in self._frozen if not isinstance(each.value, DTensor))
             whole = [each for each in plains if not each.place and not each.is_emptied]
-            self._check({name: x for each in whole for name, x in self._fingerprints(each).items()})
+            for each in whole:
+                self._check_unchanged(self._fingerprints(each))
 
-    def _of_site(self, tensors: list[ModelTensor]) -> dict[str, Fingerprint]:
+    def _of_site(self, tensors: list[ModelTensor], as_run: bool = False) -> dict[str, Fingerprint]:
         """With those of other stages, and of the other pieces of a tensor that has a place."""
         own = {
             (name, _declared_piece(each)): taken
             for each in tensors
-            for name, taken in self._fingerprints(each).items()
+            for name, taken in self._fingerprints(each, as_run).items()
         }
         found = {key: one for theirs in self._ranks.gather(own) for key, one in theirs.items()}
         sums: dict[str, Fingerprint] = {}
@@ -176,32 +223,48 @@ class Constants:
             sums[name] = _together(sums[name], piece) if name in sums else piece
         return sums
 
-    def _fingerprints(self, tensor: ModelTensor) -> dict[str, Fingerprint]:
-        """Of each of its parts."""
+    def _fingerprints(self, tensor: ModelTensor, as_run: bool = False) -> dict[str, Fingerprint]:
+        """Of each of its parts. `as_run` rounds it first, if the run has it in fewer bits."""
         value = tensor.value
         whole = value.full_tensor() if isinstance(value, DTensor) else value
-        if (key := (tensor.name, _checksum(whole))) not in self._taken:
-            whole = _among_zeros(tensor, whole)
-            parts = tensor.parts(tuple(whole.shape))
-            self._taken[key] = {part.name: fingerprint(_values_of(part, whole)) for part in parts}
+        dtype = _type_to_compare(whole.dtype, self._runs.get(tensor.run_name) if as_run else None)
+        if (key := (tensor.name, dtype, _checksum(whole))) not in self._taken:
+            is_table = tensor.role is Role.UNSAVED and _declared_piece(tensor) is None
+            beginning = _beginning_of(whole) if is_table else []
+            whole = _among_zeros(tensor, whole if dtype == whole.dtype else whole.to(dtype))
+            self._taken[key] = {
+                part.name: fingerprint(_values_of(part, whole)) + beginning
+                for part in tensor.parts(tuple(whole.shape))
+            }
         return self._taken[key]
 
     def _compare(self, now: Values) -> None:
         self._is_changed = now.shape != self._sample.shape or bool(differ(now, self._sample).any())
 
-    def _check(self, found: dict[str, Fingerprint]) -> None:
-        for name, now in found.items():
-            runs = self._runs.setdefault(name, now)
-            if _agree(now, runs):
+    def _check_against_run(self, found: dict[str, Fingerprint]) -> None:
+        for name, rounded in self._of_site(self._frozen, as_run=True).items():
+            if _agree(rounded, runs := self._runs.get(name, rounded)):
                 continue
-            if not _agree(self.own[name], runs) and not self._agreed_once:
-                raise RefusedError(
-                    f"the frozen tensor {name!r} differs from the run's; load the weights that the "
-                    f"run's first site had when it joined, or pass local=[{name!r}]"
-                )
+            if _agree(self.own[name], runs) and not _agree(self.own[name], found[name]):
+                raise _changed(name)
             raise RefusedError(
-                f"the frozen tensor {name!r} has changed on this site alone. If the loop updates "
-                f"it, pass buffers=[{name!r}] to share it, or local=[{name!r}]. To train it "
-                "later, join while its requires_grad is True. To load it, do so before the run's "
-                "first site joins. All but local= need a new run"
+                f"the frozen tensor {name!r} differs from the run's; load the weights that the "
+                f"run's first site had when it joined, or pass local=[{name!r}]"
             )
+        self.own |= found
+
+    def _check_unchanged(self, found: dict[str, Fingerprint]) -> None:
+        for name, now in found.items():
+            if not _agree(now, self.own[name]):
+                raise _changed(name)
+            if now[0] != self.own[name][0]:  # It was cast.
+                self.own[name] = now
+
+
+def _changed(name: str) -> RefusedError:
+    return RefusedError(
+        f"the frozen tensor {name!r} has changed on this site alone. If the loop updates "
+        f"it, pass buffers=[{name!r}] to share it, or local=[{name!r}]. To train it "
+        "later, join while its requires_grad is True. To load it, do so before the run's "
+        "first site joins. All but local= need a new run"
+    )

@@ -1,15 +1,18 @@
 """Finds the master weights in DeepSpeed's optimizers. It doesn't import DeepSpeed."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
+from operator import attrgetter
 from typing import Any
 
 import torch
+import torch.distributed as dist
 from torch import nn
 
 from headwater.errors import HeadwaterError
 from headwater.pytorch.masters import Master
-from headwater.pytorch.tensors import modules_of
+from headwater.pytorch.tensors import Inventory, Role, modules_of
+from headwater.records import Place
 
 Found = Iterator[tuple[torch.Tensor, Master]]  # By the model's parameter.
 
@@ -18,14 +21,29 @@ def is_engine(model: object) -> bool:
     return _is_a(model, "DeepSpeedEngine")
 
 
+def untied_places(model: Any) -> dict[str, Place]:
+    """A pipeline builds a tied layer whole on each stage, but ties only some of its parameters.
+
+    A later stage may train its own copies of the others, so those get names of their own.
+    """
+    places = {}
+    for key, tie in model.tied_comms.items() if _is_a(model, "PipelineModule") else ():
+        copy = tie["ranks"].index(model.global_rank)
+        tied = {attrgetter(each)(tie["module"]) for each in tie["weight_attr"]}
+        for name, each in tie["module"].named_parameters(f"tied_modules.{key}"):
+            if copy and each not in tied:
+                places[name] = Place(name=f"{name}.copy{copy}")
+    return places
+
+
 class Zero:
-    """What `join` must know of a DeepSpeed optimizer among those `given`. Empty with none."""
+    """What `join` must know of the DeepSpeed optimizers among those `given`. Empty with none."""
 
     def __init__(self, model: nn.Module, given: list[Any]) -> None:
         # DeepSpeed's own runs no hooks. The one inside it is followed from its first step on.
         self.others = [each for each in given if _unwrapped(each) is None]
-        self._optimizer = next(filter(None, map(_unwrapped, given)), None)
-        found = dict(_masters_of(self._optimizer)) if self._optimizer else {}
+        self.optimizers = list(filter(None, map(_unwrapped, given)))
+        found = dict(pair for each in self.optimizers for pair in _masters_of(each))
         named = {
             prefix + key: each
             for prefix, module in modules_of(model)
@@ -33,18 +51,54 @@ class Zero:
             for key, each in module.named_parameters(recurse=False)
         }
         names = {each: name for name, each in named.items()}  # One for a tied parameter.
+        found |= {x: _share_of(x) for x in names if hasattr(x, "ds_id") and x not in found}
         self.masters = {name: found[each] for each, name in names.items() if each in found}
-        # Stage 3 empties frozen parameters too, so they can't be compared with the run's.
-        self.emptied = [x for x in names if hasattr(x, "ds_id") and x not in found]
-        flats = [master.stepped for master in found.values() if master.stepped is not None]
-        self.last_stepped = flats[-1] if flats else None  # It calls step() once for each.
+        self._flats = [master.stepped for master in found.values() if master.stepped is not None]
 
-    @contextmanager
-    def ungathered(self) -> Iterator[None]:
-        """Stage 3 keeps whole copies of small parameters between steps."""
-        getattr(self._optimizer, "checkpoint_event_prologue", int)()
-        yield
-        getattr(self._optimizer, "checkpoint_event_epilogue", int)()
+    def check(self, inventory: Inventory) -> None:
+        """Masters that never get the run's weights would write the site's own back."""
+        for each in inventory.having(Role.PARAMETER) if self.optimizers else ():
+            owner = getattr(each.parameter, "_z3_optimizer", None)
+            has_master = hasattr(each.parameter, "_hp_mapping")
+            if (owner and owner not in self.optimizers) or (has_master and not each.master):
+                raise HeadwaterError(
+                    f"another of DeepSpeed's optimizers trains {each.name!r}; give headwater.join "
+                    "a list of all, in the order in which the loop steps them"
+                )
+
+    def last_stepped(self, inventory: Inventory) -> torch.Tensor | None:
+        """It calls step() once for each flat tensor. One with only local values isn't followed."""
+        for flat in reversed(self._flats):
+            if any(each.role is not Role.LOCAL for each in inventory.within(flat)):
+                return flat
+        return None
+
+    def ungathered(self) -> AbstractContextManager[None]:
+        return _ungathered(self.optimizers)
+
+    def gather_again(self, fill_copies: Callable[[], None]) -> None:
+        """After a merge, which comes in the last one's step. The others have gathered by then."""
+        if earlier := self.optimizers[:-1]:
+            with _ungathered(earlier):
+                fill_copies()
+
+
+@contextmanager
+def _ungathered(optimizers: list[Any]) -> Iterator[None]:
+    """Stage 3 keeps whole copies of small parameters between steps."""
+    for each in optimizers:
+        getattr(each, "checkpoint_event_prologue", int)()
+    yield
+    for each in optimizers:
+        getattr(each, "checkpoint_event_epilogue", int)()
+
+
+def _share_of(parameter: Any) -> Master:
+    """Stage 3 also splits a parameter that it doesn't train. The last shares may be padded."""
+    share = parameter.ds_tensor.detach()
+    first = min(len(share) * dist.get_rank(parameter.ds_process_group), parameter.ds_numel)
+    values = share[: parameter.ds_numel - first]
+    return Master(values, first, shape=tuple(parameter.ds_shape), rounded=values)
 
 
 def _is_a(thing: object, name: str) -> bool:

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 import numpy as np
 import torch
+import torch.distributed as dist
 from torch.distributed.tensor import DTensor
 from torch.utils.hooks import RemovableHandle, unserializable_hook
 
@@ -13,7 +14,7 @@ from headwater.events import say
 from headwater.pytorch.edits import Edits
 from headwater.pytorch.holdings import Holding
 from headwater.pytorch.ranks import Ranks
-from headwater.pytorch.samples import Sampler, Values, spread_over
+from headwater.pytorch.samples import Sampler, Values, as_values, spread_over
 
 FEWEST_VALUES = 16  # Fewer could be near by chance.
 MOST_UNSEEN_STEPS = 8  # SAM and its like move the weights a few times within one step.
@@ -97,16 +98,34 @@ class Masters:
         return masters, copies.to(masters.device)  # Masters may be offloaded.
 
 
-def check_replicas(ranks: Ranks, holdings: list[Holding], edits: Edits) -> None:
-    """Ranks that have the same piece of a plain tensor must agree, since each sends only a part."""
+def _is_in_one_mesh(holding: Holding) -> bool:
+    """Only then does a DTensor declare that its replicas are copies."""
+    found = holding.tensor.found
+    if not isinstance(found, DTensor):
+        return False
+    members = dist.get_process_group_ranks(holding.replicas)
+    return {*members} <= {*found.device_mesh.mesh.flatten().tolist()}
+
+
+def check_replicas(
+    ranks: Ranks, holdings: list[Holding], edits: Edits, is_joining: bool = False
+) -> None:
+    """Ranks that have the same piece of a tensor must agree, since each sends only a part."""
     if ranks.count == 1:
         return
     index_of = {parameter: index for index, parameter in enumerate(edits.parameters)}
     ours, led = {}, {}
     for holding in holdings:
         index = index_of.get(holding.tensor)
-        if holding.replicas and index is not None and not isinstance(holding.tensor.found, DTensor):
-            key = holding.spec.name, holding.piece, holding.tensor.first, holding.local.numel()
+        if index is None:
+            continue
+        key: tuple[object, ...] = holding.spec.name, holding.piece
+        if is_joining and holding.relays and not holding.tensor.is_emptied:
+            # Their masters are cut in other ranges. Only between steps is the parameter whole.
+            ours[key] = index, as_values(spread_over(holding.tensor.parameter))
+            led[key] = ranks.rank, ours[key][1]
+        elif holding.replicas and not _is_in_one_mesh(holding):
+            key += holding.tensor.first, holding.local.numel()
             ours[key] = index, edits.sampler.of(index, edits.latest)
             if holding.replicas.rank() == 0:
                 led[key] = ranks.rank, ours[key][1]
@@ -119,7 +138,7 @@ def check_replicas(ranks: Ranks, holdings: list[Holding], edits: Edits) -> None:
     if (rank := ranks.most(ranks.rank + 1 if apart else 0) - 1) >= 0:
         name, first = ranks.first_ranks(apart, rank)[0]
         raise HeadwaterError(
-            f"{name!r} differs between ranks {first} and {rank}. Plain tensors of one name must be "
+            f"{name!r} differs between ranks {first} and {rank}. Tensors of one name must be "
             "the same, as under DDP. If they are shards, or of different stages, declare them in "
             "places=. For ranks that train apart, give each its own group="
         )

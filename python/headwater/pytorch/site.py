@@ -18,10 +18,10 @@ from torch.optim import Optimizer
 from headwater import _native
 from headwater.clock import Lead
 from headwater.errors import HeadwaterError, RefusedError
-from headwater.pytorch.aliases import check_ties
+from headwater.pytorch.aliases import EqualMatrices, check_ties
 from headwater.pytorch.constants import Constants
 from headwater.pytorch.decay import Decay, DecayOption, Formulas, Rounding
-from headwater.pytorch.deepspeed import Zero, is_engine
+from headwater.pytorch.deepspeed import Zero, is_engine, untied_places
 from headwater.pytorch.edits import Edits
 from headwater.pytorch.following import Following
 from headwater.pytorch.holdings import clear_padding, deal, fill_copies, spread
@@ -66,13 +66,19 @@ class TorchSite(Site):
     """
 
     def __init__(
-        self, inventory: Inventory, optimizers: Optimizers, ranks: Ranks, settings: Settings
+        self,
+        inventory: Inventory,
+        optimizers: Optimizers,
+        ranks: Ranks,
+        settings: Settings,
+        zero: Zero,
     ) -> None:
         self.tokens_per_step: int | None = None
         # Sets that and `unit` again, for a loop that can count in whichever unit the run gets.
         self._recount: Callable[[TorchSite], None] | None = None
         self._following = Following(settings.leads, ranks.most)
         self._inventory, self._optimizers, self._ranks = inventory, optimizers, ranks
+        self._zero = zero
         self._unreported: list[int] = []  # The tokens of steps that the library doesn't know of.
         self._phase = Phase.OUTSIDE
         # For each optimizer's turn in an unfinished step of the site, whether it trained.
@@ -90,7 +96,7 @@ class TorchSite(Site):
             self._edits = Edits(inventory.model, trained, self._differs_from_copy)
             cleanup.callback(self._edits.close)
             self._holdings = deal(ranks, inventory.shared)
-            check_replicas(ranks, self._holdings, self._edits)
+            check_replicas(ranks, self._holdings, self._edits, is_joining=True)
             self._memory = Memory(self._holdings)
             self._constants = Constants(inventory, ranks)
             native = _native.Site()
@@ -112,6 +118,7 @@ class TorchSite(Site):
             cleanup.callback(UnevenInputs(inventory.model, ranks, self._on_level).close)
             self._decay = Decay(self._edits, optimizers.formulas.rounding)
             self._zeros = MaskedZeros(self._edits, self._holdings)
+            self._equal_matrices = EqualMatrices(ranks, trained)
             self._masters = Masters(self._edits)
             self._own_weights = OwnWeights(self._edits)
             self._fixed_masks = FixedMasks(inventory)
@@ -184,7 +191,9 @@ class TorchSite(Site):
         if seen[0] == 0:  # Joining again would overwrite such a load unseen.
             self._check_no_load_into_new_run()
         self.close()
-        TorchSite.__init__(self, self._inventory, self._optimizers, self._ranks, settings)
+        TorchSite.__init__(
+            self, self._inventory, self._optimizers, self._ranks, settings, self._zero
+        )
         self.tokens_per_step, self.unit = kept
 
     def close(self) -> None:
@@ -209,6 +218,8 @@ class TorchSite(Site):
                 self._unseen.check()
             self._zeros.before_step(left)
             self._masters.before_step()
+            if not self._turns:
+                self._equal_matrices.look()
 
     def before_writing(self, optimizer: Optimizer) -> None:
         self._phase = Phase.WRITING
@@ -345,6 +356,7 @@ class TorchSite(Site):
         if _is_audited(self._steps + 1):
             self._inventory.refresh()
             check_replicas(self._ranks, self._holdings, self._edits)
+        self._equal_matrices.check()
         if frozen_changed or (self._steps + 1).bit_count() == 1:
             self._constants.check()
 
@@ -438,6 +450,7 @@ class TorchSite(Site):
     def _spread(self, with_buffers: bool = True) -> None:
         """Follows every change that the library makes to the model."""
         spread([x for x in self._holdings if with_buffers or x.spec.role is Role.PARAMETER])
+        self._zero.gather_again(lambda: fill_copies(self._ranks, self._holdings))
         self._edits.after_writing()
 
     def _on_level(self) -> None:
@@ -629,13 +642,16 @@ def join(
         if isinstance(module, FSDPModule):  # A forward pass may have left gathered copies in it.
             module.reshard()
     zero = Zero(model, [each for each in given if each is not None])
-    if zero.masters:
-        masters, local = {**zero.masters, **(masters or {})}, [*zero.emptied, *local]
-    inventory = Inventory(model, buffers, local, places or {}, masters or {})
+    places = {**untied_places(model), **(places or {})}
+    masters = {**zero.masters, **(masters or {})}
+    inventory = Inventory(model, buffers, local, places, masters)
+    zero.check(inventory)
     for theirs, earlier in _sites.copy().items():
         if theirs.trains_any_of(inventory):  # A framework may begin again without having ended.
             earlier._leave_or_warn()
-    optimizers = Optimizers(inventory, zero.others, Formulas(decay, rounding), zero.last_stepped)
+    optimizers = Optimizers(
+        inventory, zero.others, Formulas(decay, rounding), zero.last_stepped(inventory)
+    )
     token_count(tokens_per_step)
     checked_unit(unit)
     settings = find_settings(hub, credentials, name, state)
@@ -644,7 +660,7 @@ def join(
     check_ties(ranks, inventory.having(Role.PARAMETER))
     with zero.ungathered():
         site = join_as_saved(
-            inventory, ranks, lambda: TorchSite(inventory, optimizers, ranks, settings)
+            inventory, ranks, lambda: TorchSite(inventory, optimizers, ranks, settings, zero)
         )
     site.tokens_per_step, site.unit = tokens_per_step, unit
     return site

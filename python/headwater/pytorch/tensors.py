@@ -63,7 +63,7 @@ class Role(enum.Enum):
     STATISTIC = enum.auto()  # A buffer, of which versions have a snapshot.
     DISCRETE = enum.auto()  # The same, for integers and flags that `buffers` doesn't name.
     FROZEN = enum.auto()  # Stays here, must equal the run's, and may not change.
-    UNSAVED = enum.auto()  # Stays here, and gets a warning if it differs from the run's at joining.
+    UNSAVED = enum.auto()  # Stays here, and must begin as the run's does at joining.
     LOCAL = enum.auto()  # Stays here, and is nobody else's business.
 
 
@@ -326,7 +326,7 @@ class Inventory:
 
     def _take_master(self, name: str, given: torch.Tensor | Master) -> None:
         tensor = self.by_name.get(name)
-        if tensor is None or tensor.role is not Role.PARAMETER:
+        if tensor is None or tensor.attribute not in tensor.owner._parameters:
             raise HeadwaterError(f"masters= has {name!r}, which is none of the trained parameters")
         master = given if isinstance(given, Master) else Master(given)
         held = plain(master.values).numel()
@@ -334,7 +334,8 @@ class Inventory:
             plain(tensor.parameter).numel() if master.shape is None else math.prod(master.shape)
         )
         fits = 0 <= master.first <= values - held if master is given else held == values
-        if master.values.dtype not in PARAMETER_TYPES or not fits:
+        has_type = master.values.dtype in PARAMETER_TYPES or tensor.role is not Role.PARAMETER
+        if not (has_type and fits):
             raise HeadwaterError(
                 f"the master of {name!r} must have this rank's {values} values of it, as float32. "
                 "If it has a range of them, give the pair of it and its first value's index"

@@ -1,8 +1,12 @@
 """Sites agree on what they don't share, and nothing changes on one site unseen."""
 
+from itertools import permutations
+
 import headwater
 import pytest
 import torch
+from headwater.pytorch.tensors import PARAMETER_TYPES
+from known_bug import known_bug
 from local_run import LocalRun
 from loops import RATE, Climber, assert_climbed, first_weights, make_model
 from torch import nn
@@ -37,7 +41,7 @@ def test_frozen_weights_may_be_loaded_after_joining_or_be_of_another_type(any_ru
 
 
 @pytest.mark.parametrize(
-    "theirs", [torch.ones(32), torch.ones(64), None], ids=["values", "length", "absent"]
+    "theirs", [torch.zeros(32), torch.ones(64), None], ids=["empty", "length", "absent"]
 )
 def test_an_unsaved_buffer_that_differs_is_named_and_trains(plain_run, theirs, caplog):
     first = make_model()
@@ -48,6 +52,67 @@ def test_an_unsaved_buffer_that_differs_is_named_and_trains(plain_run, theirs, c
     loop.climb(10)
     assert_climbed(plain_run, loop.finish()["w"], 10)
     assert caplog.text.count("unsaved buffer 'rope' differs") == 1
+
+
+def with_rope(form, base, length=64, lowest=1):
+    frequencies = base ** -torch.linspace(0, 1, 64)
+    frequencies[36:] /= lowest
+    angles = torch.arange(length)[:, None] * frequencies
+    forms = {
+        "frequencies": frequencies,
+        "sines": angles.sin()[None, None],
+        "complex": torch.polar(torch.ones(()), angles),
+    }
+    (model := make_model()).register_buffer("rope", forms[form], persistent=False)
+    return model
+
+
+@pytest.mark.parametrize("form", ["frequencies", "sines", "complex"])
+def test_another_rope_is_refused_but_not_another_context_or_type(run, form):
+    Climber(run, with_rope(form, 5e5)).finish()
+    for other in (with_rope(form, 1e4), with_rope(form, 1e6, 128), with_rope(form, 5e5, lowest=8)):
+        with pytest.raises(headwater.RefusedError, match=r"'rope' has other values.*local="):
+            Climber(run, other)
+    for length in (32, 8192):
+        same = with_rope(form, 5e5, length)
+        same.rope = same.rope if same.rope.is_complex() else same.rope.bfloat16().float()
+        Climber(run, same).climb(2)
+
+
+def test_a_table_that_is_no_buffer_is_compared_too(run):
+    """Megatron-Core keeps RoPE's so."""
+    first, other = make_model(), make_model()
+    for model, base in [(first, 5e5), (other, 1e4)]:
+        vars(model)["inv_freq"] = base ** -torch.linspace(0, 1, 64)
+    Climber(run, first).finish()
+    with known_bug("only buffers are compared", pytest.fail.Exception):  # noqa: SIM117
+        with pytest.raises(headwater.RefusedError):
+            Climber(run, other)
+
+
+@pytest.mark.parametrize(("runs", "own"), permutations(PARAMETER_TYPES, 2), ids=str)
+def test_a_small_change_to_a_frozen_tensor_shows_whatever_type_the_run_has(run, runs, own):
+    base = base_of(0).bfloat16()
+    adapter(run, base.to(runs)).finish()
+    loop = adapter(run, base.to(own))
+    loop.climb(2)
+    loop.model["base"].data[0] *= 1.01  # 0.1% of the whole.
+    with pytest.raises(headwater.RefusedError, match="'base' has changed"):
+        loop.climb(2)
+
+
+def test_fp32_values_must_round_to_those_that_the_run_has_in_bf16(run):
+    adapter(run, base_of(0).bfloat16()).finish()
+    adapter(run, base_of(0)).climb(2)
+    with pytest.raises(headwater.RefusedError, match="'base' differs"):
+        adapter(run, base_of(0) + 1e-3 * base_of(1)).climb(1)
+
+
+def test_a_frozen_tensor_of_the_run_may_be_given_to_local_as_itself(run):
+    adapter(run, base_of(0)).finish()
+    model = make_model()
+    model["base"] = nn.Parameter(base_of(1), requires_grad=False)
+    Climber(run, model, torch.optim.SGD([model["w"]], RATE), local=[model["base"]]).climb(2)
 
 
 def test_other_constants_must_be_local(any_run, caplog):

@@ -152,3 +152,7 @@ def test_fsdp1_trains_as_it_does_alone_and_follows_others():
     cases = "flat", "original", "unsharded"
     output = launch(Path(__file__).with_name("with_fsdp1.py"), *cases, ranks=2)
     assert output.count("passed ") == len(cases)
+
+
+def test_an_undeclared_split_is_refused_or_gives_the_model_of_the_job_alone():
+    assert "passed" in launch(Path(__file__).with_name("undeclared.py"), ranks=2)

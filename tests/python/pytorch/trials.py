@@ -26,6 +26,7 @@ import torch.distributed as dist
 from headwater.pytorch.decay import Decay
 from local_run import PATIENCE_S, ROOT, LocalRun, output_of
 from loops import EXACT
+from safetensors.torch import save_file
 from transformers import AutoConfig, AutoModelForCausalLM
 
 STEPS, WORDS = 8, 259
@@ -64,12 +65,15 @@ def llama(seed):
 class Hub:
     """A run that the first rank serves, and its exports as models of transformers."""
 
-    def __init__(self, stack):
+    def __init__(self, stack, first_weights=None):
         self._own = dist.new_group([0])
         shared = [None]
         if dist.get_rank() == 0:
             folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-            self._run = stack.enter_context(LocalRun(folder / "run", EXACT, regions=["north"]))
+            if first := first_weights and folder / "first.safetensors":
+                save_file(first_weights, first)
+            run = LocalRun(folder / "run", EXACT, regions=["north"], start_from=first)
+            self._run = stack.enter_context(run)
             shared = [(folder / "export", self._run.options())]
         dist.broadcast_object_list(shared)
         self.folder, self.options = shared[0]
@@ -84,15 +88,15 @@ class Hub:
     def export(self):
         return AutoModelForCausalLM.from_pretrained(self.write(), dtype=torch.float32)
 
-    def push(self, model):
-        """A plain site moves every value. Returns its model, on all ranks."""
+    def push(self, model, **more):
+        """A plain site moves every trained value. Returns its model, on all ranks."""
         torch.manual_seed(1)
         optimizer = torch.optim.SGD(model.parameters(), SPREAD)
         if dist.get_rank() == 0:
             options = self.options | {"name": "pusher", "group": self._own, "tokens_per_step": 1}
-            site = headwater.join(model, optimizer, **options)
+            site = headwater.join(model, optimizer, **options | more)
         for each in model.parameters():
-            each.grad = torch.randn_like(each)
+            each.grad = torch.randn_like(each) if each.requires_grad else None
         optimizer.step()
         if dist.get_rank() == 0:
             site.leave(PATIENCE_S)

@@ -36,6 +36,10 @@ def test_the_two_stacks_share_a_run_and_other_models_and_settings_are_known():
     assert "passed" in launch(HERE / "odd_models.py", ranks=2)
 
 
+def test_drawn_roles_and_splits_give_the_model_of_the_job_alone():
+    assert "passed" in launch(HERE / "roles.py", ranks=2)
+
+
 def test_an_anneal_makes_all_its_steps_from_a_checkpoint_of_the_first_phase():
     assert "passed" in launch(HERE / "anneals.py", ranks=1)
 

@@ -1,0 +1,17 @@
+# A site with another RoPE base joined with only a warning
+
+**Found by** a review of the checks that 0.3.0 had dropped.
+
+**How it showed.** Sites with the bases 500,000 and 10,000 trained one set of weights.
+
+**Cause.** 0.3.0 dropped the check of unsaved buffers, since a longer context changes a table's length, and machines differ in its last bits.
+
+**Fix.** A table's fingerprint is followed by one of its first two rows, which neither changes. If the widths are equal, those must agree within bf16's rounding.
+The scale is logarithmic, because Llama 3's scaling changes only frequencies under 0.003, which a plain norm wouldn't show.
+
+**Cost.** A buffer that is meant to differ, such as a filled cache or a new phase's RoPE, needs `local=`. Its values look just like a missed setting.
+
+**What is left.** A run that began under 0.3.0 has no such fingerprints, and only warns. Megatron-Core's table is no buffer, and isn't compared.
+`test_a_table_that_is_no_buffer_is_compared_too` is expected to fail.
+
+**Test.** `test_another_rope_is_refused_but_not_another_context_or_type`.

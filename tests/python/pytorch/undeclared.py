@@ -1,0 +1,67 @@
+"""Splits that nothing declares, with drawn values and types. Under torchrun with two ranks."""
+
+import random
+from contextlib import ExitStack, nullcontext
+from itertools import product
+
+import headwater
+import pytest
+import torch
+import torch.distributed as dist
+from safetensors.torch import load_file
+from torch import nn
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+from trials import Hub
+
+
+def experts_of_one_name_are_no_copies():
+    mesh = init_device_mesh("cpu", (2, 1), mesh_dim_names=("expert", "data"))
+    torch.manual_seed(dist.get_rank())
+    model = fully_shard(nn.Linear(16, 16), mesh=mesh["data"])
+    with ExitStack() as stack:
+        hub = Hub(stack)
+        with pytest.raises(headwater.HeadwaterError, match="'weight' differs between ranks"):
+            headwater.join(model, name="experts", **hub.options)
+
+
+def train_stage(is_tied, seed, join):
+    """Both stages begin with one matrix. A warm-up or a zero gradient may delay its first move."""
+    dice = random.Random(seed)
+    torch.manual_seed(seed)
+    layer = nn.Linear(16, 16, bias=False)
+    optimizer = dice.choice([torch.optim.SGD, torch.optim.AdamW])(layer.parameters(), 0.01)
+    optimizer.param_groups[0]["weight_decay"], idle = 1e-3, dice.randrange(3)
+    torch.manual_seed(seed + (0 if is_tied else dist.get_rank()))
+    with join([nn.ModuleDict({f"stage{dist.get_rank()}": layer})], optimizer):
+        for step in range(6):
+            layer.weight.grad = torch.randn(16, 16) * (step >= idle)
+            optimizer.step()
+    return layer.weight.data
+
+
+def equal_matrices_train_apart_unless_they_are_tied(is_tied, seed):
+    def join(*given):
+        return headwater.join(*given, name="stages", **hub.options)
+
+    with ExitStack() as stack:
+        hub = Hub(stack)
+        if is_tied:
+            with pytest.raises(headwater.HeadwaterError, match=r"'stage1.weight' is a copy"):
+                train_stage(is_tied, seed, join)
+        else:
+            train_stage(is_tied, seed, join)
+            alone = train_stage(is_tied, seed, lambda *_: nullcontext())
+            exported = load_file(hub.write() / "model.safetensors")
+            own = exported[f"stage{dist.get_rank()}.weight"]
+            torch.testing.assert_close(own, alone, rtol=0, atol=1e-4)
+        dist.barrier()
+
+
+if __name__ == "__main__":
+    dist.init_process_group("gloo")
+    experts_of_one_name_are_no_copies()
+    for case in product([True, False], range(4)):
+        equal_matrices_train_apart_unless_they_are_tied(*case)
+    print("passed")
+    dist.destroy_process_group()
