@@ -7,8 +7,9 @@ import random
 import headwater
 import pytest
 import torch
-from headwater.clock import Lead, Reading
+from headwater.clock import Clock, Lead, Reading, step_at
 from headwater.pytorch.following import Following
+from known_bug import known_bug
 from local_run import PATIENCE_S, step_until
 from loops import Climber
 from phases import LikeDeepSpeed
@@ -204,3 +205,30 @@ def test_a_real_site_restarts_from_its_optimizer_and_its_state(run, kind):
         saved = job.optimizer.state_dict(), site.state_dict()
         site.leave(PATIENCE_S)
     assert alone.made == 60
+
+
+def test_a_site_without_the_checkpoint_gets_the_first_sites_lead(run):
+    first, late = Job().schedule("function"), Job().schedule("function")
+    for _ in range(100):
+        first.step()
+    assert Climber(run).site.catch_up(first.schedulers) == 100
+    step = Climber(run).site.catch_up(late.schedulers)
+    with known_bug("the run doesn't know where its schedule began"):
+        assert step == 100
+
+
+def test_a_phase_has_its_own_steps_though_the_runs_count_comes_late():
+    """The site joins with a model of step 3, though the first phase has left at step 10."""
+    clock = Clock(Reading(3 - 10, 0, 0), 0)
+    steps = [step_at(clock.read(Reading(3 - 10, own, 0)), 1) for own in range(4)]
+    with known_bug("a site learns the run's count only with a model"):
+        assert steps == [0, 1, 2, 3]
+
+
+def test_a_fast_site_does_not_end_before_the_run():
+    """It makes ten steps for each of the run, and sees a version after every twelfth of those."""
+    clock, own = Clock(Reading(0, 0, 0), 0), 0
+    while clock.read(Reading(own // 120 * 12, own, own // 120 * 120)) < 200:
+        own += 1
+    with known_bug("a clock may be a version ahead"):
+        assert own // 10 >= 200

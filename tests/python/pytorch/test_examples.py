@@ -81,6 +81,13 @@ def test_torchtitan_goes_on_after_a_kill_with_another_split(tmp_path, monkeypatc
         assert data["open_passes"][0]["done"] == 2 * (first_steps + len(losses))
 
 
+def test_torchtitans_last_checkpoint_comes_when_the_run_ends(tmp_path):
+    """The run ends after three of the site's own steps."""
+    with LocalRun(tmp_path / "run", hub="beat = 0.5", regions=["north"]) as run:
+        output_of(torchtitan(run, tmp_path, "tensor", "--training.steps=9", "--steps-before-run=6"))
+    assert [each.name for each in tmp_path.rglob("step-*") if each.is_dir()] == ["step-3"]
+
+
 PLAIN_JOB = """
 import sys, shims
 from torchtitan.config import ConfigManager
