@@ -129,6 +129,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [device](device.md) | Coding and merging on a GPU, and checks that don't wait for it |
 | [split-models](split-models.md) | Tensor, pipeline and expert parallelism, master weights, and a restarted site's data |
 | [saved-names](saved-names.md) | Giving a run the tensors that a model saves, fused and tied ones too |
+| [loaded-schedules](loaded-schedules.md) | The rate after any load of a checkpoint, and why leads stay |
 | [flat-masters](flat-masters.md) | Masters that are ranges: Megatron, DeepSpeed and FSDP1 |
 | [wheel](wheel.md) | A wheel that needs only glibc |
 
