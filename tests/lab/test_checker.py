@@ -137,6 +137,17 @@ def an_update_goes_into_two_deltas(record):
     lines.append(only(lines, "receipt")[0] | {"delta": only(lines, "receipt")[-1]["delta"]})
 
 
+@caught_by("samples_were_listed")
+def the_command_that_lists_the_samples_fails(record):
+    record.data.clear()
+
+
+@caught_by("repeats_have_a_cause")
+def the_ledger_owns_up_to_a_repeat_long_after_the_last_fault(record):
+    row = max((row for row in record.data if row.get("samples")), key=lambda row: row["version"])
+    row["repeated"] = row["samples"]
+
+
 @caught_by("samples_at_most_once")
 def two_steps_train_the_same_samples(record):
     held = [s for u in record.updates if record.applied_in(u.delta) for s in u.steps]

@@ -75,7 +75,9 @@ CHECKS: tuple[tuple[str, Callable[[Record], Iterator[str]]], ...] = (
     ("P7", progress.versions_go_on),
     ("P8", budget.within_budget),
     ("P8", budget.queues_bounded),
+    ("P9", samples.samples_were_listed),
     ("P9", samples.samples_at_most_once),
+    ("P9", samples.repeats_have_a_cause),
     ("P9", samples.samples_are_as_listed),
     ("P9", samples.done_passes_are_whole),
     ("P9", samples.sites_get_samples),
@@ -99,9 +101,6 @@ def unchecked_in(record: Record) -> list[str]:
         "P6's loss spike, since this model has no loss": record.losses,
         "the sites of the hosts that were lost": not only(record.actions, "lost_hosts"),
         "P8, since the run was on loopback": record.wan,
-        "P9, since no hub listed the samples at the end": (
-            record.data or "samples" not in record.scenario.model.options
-        ),
         "the backups, since none was finished": only(record.actions, "backup")
         or all(event.do != "backup" for event in record.scenario.events),
         "changes of voters, since none was confirmed": len(only(record.actions, "voters")) != 1,

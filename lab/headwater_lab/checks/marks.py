@@ -170,8 +170,10 @@ def _misfits(record: Record, version: int) -> Iterator[str]:
             when = record.at((step if lossless else update.steps[0])["t"])
             name = f"{update.site.name}'s work from {when} (delta {update.delta})"
             groups[name].append(step["mark"])
+            # A loss in most deltas passes for their noise. But it adds up faster than noise does.
+            groups[f"all of {update.site.region.name}'s work"].append(step["mark"])
     for name, marked in groups.items():
-        if misfit := expectation.misfit(marked):
+        if misfit := expectation.misfit(sorted(set(marked))):
             yield f"in version {version}, the marks of {name} {misfit}"
     for cell in sorted(range(cells.count) - cells.updates.keys()):
         if misfit := expectation.misfit([cell]):

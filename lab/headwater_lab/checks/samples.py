@@ -4,12 +4,15 @@ Sites record the samples of each step. A step's mark in a snapshot shows whether
 the step. Where the mark could be noise, or there is no snapshot, the step's receipt decides.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from headwater_lab.checks import patience
 from headwater_lab.checks.marks import Cells, Expectation
 from headwater_lab.checks.weights import earlier_versions, gains, snapshot_version
+from headwater_lab.records import spans
+from headwater_lab.records.history import Phase
 from headwater_lab.records.record import Record, Update, only
 
 # A site may wait for samples for a moment, as after a fault.
@@ -80,6 +83,13 @@ def _named(sample: Sample) -> str:
     return f"sample {index} of {'no pass' if number is None else f'pass {number}'}"
 
 
+def samples_were_listed(record: Record) -> Iterator[str]:
+    """The other checks pass if they have no list."""
+    if "samples" in record.scenario.model.options and listed_version(record) is None:
+        causes = [line["detail"] for line in only(record.actions, "unlisted")]
+        yield f"no hub listed the samples at the end: {causes[0] if causes else 'none answered'}"
+
+
 def samples_at_most_once(record: Record) -> Iterator[str]:
     for held in _holdings(record):
         for sample, times in (held.surely | (held.done + held.repeats)).items():
@@ -110,6 +120,40 @@ def done_passes_are_whole(record: Record) -> Iterator[str]:
                 sample = divmod(place, state["size"])
                 if not (held.done[sample] and held.surely[sample] + held.perhaps[sample]):
                     yield f"version {last} lacks {_named(sample)}, though that pass is done"
+
+
+def _may_silence(phase: Phase) -> bool:
+    """Whether a site or a region may have gone unheard, or had no leader."""
+    scenario, now = phase.scenario, phase.conditions
+    return (
+        not all(map(phase.runs, now.states))
+        or bool(now.cuts)
+        or now.links != [region.link for region in scenario.regions]
+        or len(now.voters) > 1
+    )
+
+
+def repeats_have_a_cause(record: Record) -> Iterator[str]:
+    """The lab's sites pad no batch. So a repeated sample must have been trained, or been on its way
+    to a version, while a member was cut off or silent, or had yet to recover from that."""
+    troubles = spans.merged(
+        (span[0], span[1] + patience.for_rejoin_s(record, span))
+        for span in record.history.when(_may_silence)
+    )
+    troubled: dict[Sample, set[str | None]] = defaultdict(set)  # The deltas of such steps.
+    for update in record.updates:
+        judged_at = record.acknowledged.get(record.applied_in(update.delta) or -1, record.end)
+        for step in update.steps:
+            if spans.overlap(troubles, step["t"], judged_at):
+                for number, index in step.get("samples", ()):
+                    troubled[number, index].add(update.delta)
+    for row in record.data:
+        for each in row["repeated"] if "delta" in row else ():
+            for sample in ((each["pass"], index) for index in each["indices"]):
+                deltas = troubled[sample]
+                # A step whose receipt was lost may be in any delta.
+                if not (deltas if sample[0] is not None else deltas & {row["delta"], None}):
+                    yield f"delta {row['delta']} repeats {_named(sample)}, with no fault near it"
 
 
 def sites_get_samples(record: Record) -> Iterator[str]:

@@ -192,3 +192,5 @@ class _Life:
         lookup.start()
         lookup.wait(LOOKUP_S / 2)
         lookup.kill()
+        if "samples" in self._scenario.model.options:
+            self._commands.list_samples(region, self._watch.versions[region])

@@ -122,7 +122,8 @@ def _newest(folder: RunFolder, packs: list[Pack], event: str) -> tuple[Pack, Lin
 
 def _lookups(folder: RunFolder, packs: list[Pack]) -> Iterator[Line]:
     if newest := _newest(folder, packs, "lookup"):
-        _write(folder.lookups, newest[0].files.get(folder.lookups.name, []))
+        for file in (folder.lookups, folder.data):
+            _write(file, newest[0].files.get(file.name, []))
         yield newest[1]
 
 

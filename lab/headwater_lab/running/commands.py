@@ -9,6 +9,7 @@ from pathlib import Path
 
 from headwater_lab.errors import RunError, UsageError
 from headwater_lab.records.folder import RunFolder
+from headwater_lab.records.lines import append_line
 from headwater_lab.running.network import Places
 from headwater_lab.running.process import (
     YIELDING,
@@ -91,7 +92,9 @@ class Commands:
         command += [self.programs["headwater"], "data", self.folder.cluster, "--json"]
         command += flags(region=region.name, to=version, timeout_s=5)
         answers = call(command), call([*command, "--from=0", "--samples"])
-        if not any(answer.returncode for answer in answers):
+        if failures := [answer.stderr.strip() for answer in answers if answer.returncode]:
+            append_line(self.folder.actions, "unlisted", detail=failures[0])
+        else:
             self.folder.data.write_text("".join(answer.stdout for answer in answers))
 
     def restore(self, region: Region, version: int) -> Process:
