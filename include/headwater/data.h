@@ -25,6 +25,14 @@ struct DataWeight {
   double weight = 1;
 };
 
+// For data that machines compute with different rounding, so that its `content` differs. Sites also
+// share a set if they have the same size and outline, and their sketches differ by 1 at most in
+// each number.
+struct Likeness {
+  std::string outline;         // Any bytes that stand for all that is exact. Empty for no likeness.
+  std::vector<double> sketch;  // At most 16 numbers.
+};
+
 // Samples with the indexes from 0 to `size` - 1. Hubs never see the samples themselves.
 struct DataSet {
   std::string name;  // For people. At most 200 bytes.
@@ -40,6 +48,7 @@ struct DataSet {
   std::uint64_t passes = 1;
   // By ascending step. The weight is linear between two of them, and level outside. Empty means 1.
   std::vector<DataWeight> weights;
+  Likeness likeness{};
 };
 
 struct DataOptions {
@@ -65,7 +74,8 @@ enum class Supply {
   // None is free, but work that no version holds yet may still be lost. Train the batches that you
   // have taken. Then call Step(0) and ask again, some ten times a second.
   kEnding,
-  kDone,  // Acknowledged versions hold every pass of every set that has a weight.
+  // Acknowledged versions hold every pass of every set that has a weight, but for failed samples.
+  kDone,
 };
 
 struct Batch {
@@ -92,15 +102,26 @@ class Sampler {
   // one. The batch is done only if all those steps are applied. Otherwise it is handed out again.
   // Take the next batch before that last step, and call Use before the step's Plan.
   virtual void Begin(std::uint64_t batch) = 0;
-  // This batch has nothing to train, as an empty file. The pass counts it as skipped.
+  // This batch couldn't be trained, as with a skipped step or an empty file. It comes again after
+  // the next step. After a second time it goes to another site, and then the run lists it as
+  // failed.
   virtual void PassOver(std::uint64_t batch) = 0;
   // This batch won't be trained.
   virtual void GiveBack(std::uint64_t batch) = 0;
   // Gives back all that is not used, and asks for no more. Leave does that too.
   virtual void Close() = 0;
 
-  // For each set, how many passes acknowledged versions hold whole. A restore can lower it.
+  // For each set, how many passes acknowledged versions hold whole. A restore can lower it, and a
+  // failed sample holds it back.
   [[nodiscard]] virtual std::vector<std::uint64_t> passes_done() const = 0;
+
+  // The next Step may hold some of this batch, or none. Call it before GiveBack. The ledger then
+  // records a repeat when the batch is trained.
+  virtual void Doubt(std::uint64_t batch) = 0;
+  // What the user should hear, such as the samples that this site has given up on. Each comes once.
+  [[nodiscard]] virtual std::vector<std::string> TakeWarnings() = 0;
+  // Whether the first site of the set at this position gave the run a Likeness.
+  [[nodiscard]] virtual bool has_likeness(std::uint32_t set) const = 0;
 };
 
 }  // namespace headwater

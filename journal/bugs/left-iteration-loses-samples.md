@@ -19,8 +19,7 @@
 **Fix.** A new iteration ends all of the site's earlier ones over the same sets, and gives back what they had read ahead. If no step has held several batches,
 it gives back the loop's last batch too. `remain` gives nothing back. A stream keeps its open files between iterations, and refuses another thread.
 
-**What is left.** A loop that accumulates may have trained the batch that it has when it breaks. The site can't tell, so that batch counts, and the manual says so.
-A loop that accumulates `next(iter(batches))` gets one batch several times in its first step. The first form of the fix did that in every step, so it now waits until an iteration has spanned a step.
+**What was left.** The guess whether a loop accumulates [lost batches too](one-skip-makes-breaks-lose-batches.md), and [is gone](../trained-samples.md).
 
 **Tests.** `tests/python/test_data_loops.py`, `test_a_new_loader_gets_what_the_last_one_had_read_ahead` and `test_asking_whether_batches_remain_leaves_those_of_the_workers`.
 

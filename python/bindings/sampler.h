@@ -2,6 +2,7 @@
 #pragma once
 
 #include <nanobind/nanobind.h>
+#include <nanobind/stl/string.h>
 #include <nanobind/stl/tuple.h>
 #include <nanobind/stl/vector.h>
 
@@ -15,17 +16,19 @@ namespace headwater {
 
 // The fields of a DataSet, in their order.
 using DataTuple = std::tuple<nanobind::bytes, nanobind::bytes, std::uint64_t, std::uint64_t,
-                             std::uint64_t, std::uint64_t, std::vector<std::tuple<double, double>>>;
+                             std::uint64_t, std::uint64_t, std::vector<std::tuple<double, double>>,
+                             nanobind::bytes, std::vector<double>>;
 
 inline std::vector<DataSet> SetsOf(const std::vector<DataTuple>& tuples) {
   std::vector<DataSet> sets;
-  for (const auto& [name, content, size, seed, block, passes, weights] : tuples) {
+  for (const auto& [name, content, size, seed, block, passes, weights, outline, sketch] : tuples) {
     sets.push_back({.name = {name.c_str(), name.size()},
                     .content = {content.c_str(), content.size()},
                     .size = size,
                     .seed = seed,
                     .block = block,
-                    .passes = passes});
+                    .passes = passes,
+                    .likeness = {{outline.c_str(), outline.size()}, sketch}});
     for (const auto& [step, weight] : weights) sets.back().weights.push_back({step, weight});
   }
   return sets;
@@ -52,6 +55,12 @@ class PythonSampler {
                 [](PythonSampler& self, std::uint64_t batch) { self.Alive()->PassOver(batch); });
     sampler.def("give_back",
                 [](PythonSampler& self, std::uint64_t batch) { self.Alive()->GiveBack(batch); });
+    sampler.def("doubt",
+                [](PythonSampler& self, std::uint64_t batch) { self.Alive()->Doubt(batch); });
+    sampler.def("take_warnings", [](PythonSampler& self) { return self.Alive()->TakeWarnings(); });
+    sampler.def("has_likeness", [](PythonSampler& self, std::uint32_t set) {
+      return self.Alive()->has_likeness(set);
+    });
     sampler.def("close", [](PythonSampler& self) { self.Alive()->Close(); });
     sampler.def("passes_done", [](PythonSampler& self) { return self.Alive()->passes_done(); });
   }

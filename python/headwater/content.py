@@ -14,6 +14,7 @@ from typing import Any
 import numpy as np
 
 from headwater.errors import HeadwaterError
+from headwater.likeness import Likeness, Sketcher
 from headwater.settings import FilePath
 
 # Runs know their sets by the digest, so what goes into it must never change.
@@ -21,20 +22,25 @@ MOST_ROWS = 4096
 MOST_BYTES = 2**24
 FILE_BYTES = 2048  # From a file's start, and from its middle.
 
+Content = tuple[bytes, Likeness]
 
-def digest_of_rows(row_at: Callable[[int], object], size: int) -> bytes:
+
+def digest_of_rows(row_at: Callable[[int], object], size: int) -> Content:
     """Of rows that are spread over the whole set, however few of them it reads."""
+
+    sketcher = Sketcher()
 
     def bytes_at(index: int) -> bytes:
         row = row_at(index)
         try:
+            sketcher.add(_parts_of(row, sketcher))
             return b"\0".join(_parts_of(row))
         except Exception as error:  # A row may be any object.
             raise _unknown(f"row {index} has no digest ({error!r:.80})") from error
 
-    with _fixed_seeds():
+    with fixed_seeds():
         first = bytes_at(0)
-    with _fixed_seeds():
+    with fixed_seeds():
         if bytes_at(0) != first:
             raise _unknown("the first row differs each time that it is read")
         stride = next(n for n in itertools.count(size * 618 // 1000) if math.gcd(n, size) == 1)
@@ -44,21 +50,22 @@ def digest_of_rows(row_at: Callable[[int], object], size: int) -> bytes:
                 break
             digest.update(row := bytes_at(count * stride % size))
             read += len(row)
-    return digest.digest()
+    return digest.digest(), sketcher.likeness()
 
 
-def digest_in_worker(rows: Any, **options: Any) -> bytes:
+def digest_in_worker(rows: Any, **options: Any) -> Content:
     """Leaves no file open that a DataLoader's workers would share. `options` are that loader's."""
     from torch.utils.data import DataLoader
 
     loader = DataLoader(rows, None, sampler=[0], num_workers=1, collate_fn=_in_worker, **options)
-    [digest] = loader
-    if isinstance(digest, HeadwaterError):
-        raise digest
-    return bytes(digest)
+    found: Content | HeadwaterError
+    [found] = loader
+    if isinstance(found, HeadwaterError):
+        raise found
+    return found
 
 
-def _in_worker(_: object) -> bytes | HeadwaterError:
+def _in_worker(_: object) -> Content | HeadwaterError:
     rows = sys.modules["torch"].utils.data.get_worker_info().dataset
     try:
         return digest_of_rows(rows.__getitem__, len(rows))
@@ -81,7 +88,7 @@ def sample_of_file(path: FilePath) -> tuple[int, bytes, bytes]:
 
 
 @contextmanager
-def _fixed_seeds() -> Iterator[None]:
+def fixed_seeds() -> Iterator[None]:
     """Rows that are augmented at random are then the same at every site."""
     with ExitStack() as undo:
         undo.callback(random.setstate, random.getstate())
@@ -94,22 +101,32 @@ def _fixed_seeds() -> Iterator[None]:
         yield
 
 
-def _parts_of(value: Any) -> Iterator[bytes]:
+def _parts_of(value: Any, sketcher: Sketcher | None = None) -> Iterator[bytes]:
+    """A sketcher gets the numbers that may have been rounded, and the parts then lack them."""
     if isinstance(value, Mapping):
         for key in sorted(value, key=str):
-            yield from _parts_of((key, value[key]))
+            yield from _parts_of((key, value[key]), sketcher)
+    elif sketcher and isinstance(value, set | frozenset):  # Each process has its own order.
+        yield from sorted(b"\0".join(_parts_of(each)) for each in value)
     elif isinstance(value, list | tuple) and not {*map(type, value)} <= {int, float}:
         for each in value:
-            yield from _parts_of(each)
+            yield from _parts_of(each, sketcher)
+    elif sketcher and {*map(type, value if isinstance(value, list | tuple) else [value])} == {
+        float
+    }:
+        yield sketcher.outline_of(np.array(value))
     elif isinstance(value, list | tuple | str | bytes | None) or type(value) in (bool, int, float):
         yield ascii(value).encode()
     elif (torch := sys.modules.get("torch")) and torch.is_tensor(value):
         dense = value.detach().cpu().to_dense()
-        yield from _parts_of((dense.double() if dense.is_floating_point() else dense).numpy())
+        array = (dense.double() if dense.is_floating_point() else dense).numpy()
+        yield from _parts_of(array, sketcher)
     elif hasattr(value, "__array__") or hasattr(value, "__array_interface__"):
-        array = np.asarray(value)
-        yield from _parts_of(array.tolist()) if array.dtype.hasobject else [array.tobytes()]
+        if (array := np.asarray(value)).dtype.hasobject:
+            yield from _parts_of(array.tolist(), sketcher)
+        else:
+            yield sketcher.outline_of(array) if sketcher else array.tobytes()
     elif getattr(value, "__dict__", None):
-        yield from _parts_of(vars(value))
+        yield from _parts_of(vars(value), sketcher)
     else:
         yield pickle.dumps(value, protocol=4)

@@ -1,12 +1,13 @@
 """How a loop describes a data set to the run."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import KW_ONLY, dataclass
+from dataclasses import KW_ONLY, dataclass, field
 from numbers import Integral, Real
 from typing import Any
 
 from headwater.content import digest_in_worker, digest_of_rows, sample_of_file
 from headwater.errors import HeadwaterError
+from headwater.likeness import NO_LIKENESS, Likeness
 from headwater.settings import FilePath
 
 
@@ -30,6 +31,7 @@ class Data:
         block: The order keeps so many consecutive samples together. With `size`, it has no shuffle.
         weight: The set's part in a mixture. A dict gives it at some of the run's steps. It is
             linear between those, and level outside them.
+        likeness: `of` sets it. Sites also share a set if their rows differ only by rounding.
     """
 
     name: str
@@ -40,6 +42,7 @@ class Data:
     seed: int = 0
     block: int = 1
     weight: float | Mapping[int, float] = 1
+    likeness: Likeness = field(default=NO_LIKENESS, compare=False, repr=False)
 
     def __post_init__(self) -> None:
         if not isinstance(self.name, str) or not isinstance(self.content, bytes):
@@ -67,16 +70,16 @@ class Data:
                 f"a {type(rows).__name__} has no rows by index. For a stream, use site.stream"
             )
         check_count("a data set's size", len(rows))
-        content = (
+        content, likeness = (
             digest_in_worker(rows) if in_worker else digest_of_rows(rows.__getitem__, len(rows))
         )
-        return cls(name, len(rows), content=content, **options)
+        return cls(name, len(rows), content=content, likeness=likeness, **options)
 
     @classmethod
     def of_files(cls, paths: Sequence[FilePath], name: str = "files", **options: Any) -> "Data":
         """Each file is one sample. Sites may keep them anywhere, but list them in one order."""
         check_count("the number of files", len(paths))
-        content = digest_of_rows(lambda index: sample_of_file(paths[index]), len(paths))
+        content, _ = digest_of_rows(lambda index: sample_of_file(paths[index]), len(paths))
         return cls(name, len(paths), content=content, **options)
 
     @property

@@ -19,6 +19,7 @@ from headwater.data import Data, check_count
 from headwater.ending import Ending, cancelled_at_exit
 from headwater.errors import HeadwaterError, UnavailableError
 from headwater.events import EventPump, Record, say
+from headwater.files import Files
 from headwater.records import Progress, Receipt, Version, progress_of
 from headwater.samplers import Batches, Part, Row, Stream
 from headwater.settings import Settings
@@ -85,7 +86,6 @@ class Site:
         self._inside_s = 0.0
         self._rank, self._rank_count = rank, ranks
         self._supplies: set[Supply] = set()  # Those that have batches which no step holds.
-        self._stepping_thread: int | None = None
         seen = settings.newest_seen
         self._record.add("start", name=self.name, pid=self._pid, newest_seen=seen and seen[0])
         self._pump.start()
@@ -197,7 +197,7 @@ class Site:
         """
         check_count("at_once", at_once)
         part = self._checked_part(part, size)
-        return Stream(Supply(self, files, 1, by_files=True), part, read, size, at_once)
+        return Stream(Files(self, files, read, size * part[1], at_once), part)
 
     def state_dict(self) -> dict[str, int | str]:
         """Save it with a checkpoint, and pass it as `state=` to take no older version."""
@@ -367,7 +367,6 @@ class Site:
         losses, self._losses = self._losses, []
         for loss in losses:
             self._report_loss(loss)
-        self._stepping_thread = threading.get_ident()
         for supply in self._supplies.copy():
             supply.on_step(has_tokens=tokens > 0)
         self._ending.note_step()

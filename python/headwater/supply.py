@@ -1,15 +1,17 @@
 """Follows each batch from the library to the step that trains it.
 
-Only a site's first rank asks the library. It tells the others what it got.
+A step holds only batches that reached the loop in its current iteration. Only a site's first rank
+asks the library. It tells the others what it got.
 """
 
 import enum
 import logging
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
+from weakref import WeakKeyDictionary
 
 import numpy as np
 import numpy.typing as npt
@@ -23,8 +25,12 @@ if TYPE_CHECKING:
     from headwater.site import Site
 
 Numbers = npt.NDArray[np.int64]
+Identity = tuple[bytes | str, int]  # Of a set.
 COMING_POLL_S = 0.001
 ENDING_POLL_S = 0.02
+
+# The site's steps when it last left an iteration over the set with batches, but without a step.
+_left_at: "WeakKeyDictionary[Site, dict[Identity, int]]" = WeakKeyDictionary()
 
 
 class Outlook(enum.IntEnum):
@@ -40,19 +46,15 @@ class Outlook(enum.IntEnum):
 class Taken:
     id: int
     indices: Numbers
-    # Whether the loop has it, so that the next step holds it.
-    is_received: Callable[[], bool] = lambda: False
-    comes_again: bool = False  # It is a file, and a step on it was skipped.
-
-    def receive(self) -> None:
-        self.is_received = lambda: True
 
 
 class Supply:
     """Every rank makes the same calls, unless it is `alone`. A batch has `least` to `size` samples.
 
-    With `by_files`, the loop trains on one batch for many steps.
+    With `per_step`, a step holds only so many of the received batches, the oldest first.
     """
+
+    _READ_AHEAD_CURE = "Pass per_step=, with the number of batches in each optimizer step"
 
     def __init__(
         self,
@@ -62,27 +64,26 @@ class Supply:
         *,
         least: int = 1,
         per_step: int = 0,
-        by_files: bool = False,
         alone: bool = False,
     ) -> None:
         self.site = site
         self._sets = list(data) if isinstance(data, Sequence) else [data]
         if not all(isinstance(each, Data) for each in self._sets):
             raise HeadwaterError("give a headwater.Data, such as Data.of(rows), or a list of them")
-        self._size, self._least, self._by_files = size, least, by_files
+        self._identities = [(each.content or each.name, each.size) for each in self._sets]
+        self._size, self._least = size, least
         self._tell = None if alone else site._broadcast_for((self._sets, size, least), per_step > 0)
         self._asks = alone or site._rank == 0
         self._lock = threading.RLock()  # A loader's thread may take batches during a step.
-        self._taken: list[Taken] = []
-        self._skipped: list[Taken] = []
-        self._planned: list[Taken] = []  # Files that end with the step that is under way.
-        self._retried: set[int] = set()
+        self._ahead: list[Taken] = []  # The loop has yet to get them.
+        self._received: list[Taken] = []
+        self._receivers: set[threading.Thread] = set()  # Since the last step.
         self._is_closed = False
-        self.per_step = per_step  # So many more batches count as received at each step.
-        self._accumulates = False  # A step has held several batches.
-        self._stepped_in: int | None = None  # The iteration of the last step.
-        self._spans_steps = False  # An iteration has gone on after a step.
+        self.per_step = per_step
         self.iteration = 0  # The number of the only one that may take batches.
+        self._has_stepped = self._has_run_out = False  # In that iteration.
+        self._has_skipped = False  # By itself, since the last step.
+        self._has_failed_read = False  # Of which the other ranks don't know.
         self._open()
 
     @property
@@ -90,29 +91,26 @@ class Supply:
         done = self._sampler.passes_done() if self._sampler else [0] * len(self._sets)
         return [int(each) for each in self._from_first_rank(np.array(done, np.int64))]
 
-    def begin_iteration(self) -> int:
-        """Ends this site's earlier ones over these sets, since their batches would never come back.
+    @property
+    def has_likeness(self) -> bool:
+        """Whether the run keeps one for the first set. Only the rank that asks knows."""
+        return bool(self._sampler and self._sampler.has_likeness(0))
 
-        A loop that steps after each batch has only had a look at any that it still has. One that
-        begins an iteration for each batch may be accumulating them.
-        """
-        for supply in {self, *self.site._supplies}:
-            if not {*map(_identity, supply._sets)}.isdisjoint(map(_identity, self._sets)):
-                supply.iteration += 1
-                supply.give_back(received=False)
-                if supply._stepped_in is None or (supply._spans_steps and not supply._accumulates):
-                    supply.give_back(received=True)
+    def begin_iteration(self) -> int:
+        """Ends this site's earlier ones over these sets, and takes back all that no step holds."""
+        self._check_process()
+        for supply in self._kin():
+            with supply._lock:
+                supply._end_iteration(self)
         return self.iteration
 
     def take(self, may_wait: bool) -> Taken | None:
         """None at the data's end. Others may yet give samples back, so it waits for those if it
         may, and if no batch of this site's is untrained."""
-        self._spans_steps |= self._stepped_in == self.iteration
         while True:
             outlook, is_idle, taken = self._ask()
+            self._has_run_out = outlook is not Outlook.READY
             if outlook is Outlook.READY:
-                if self._by_files and self._sampler:
-                    self._sampler.begin(taken.id)
                 return taken
             if outlook is Outlook.DONE or not (may_wait and is_idle):
                 return None
@@ -120,75 +118,177 @@ class Supply:
             time.sleep(ENDING_POLL_S)
 
     def remains(self) -> bool:
-        if not all(taken.is_received() for taken in self._taken):
+        if self._received and self._has_run_out and not (self._ahead or self.per_step):
+            raise self._needs_step()
+        if any(each._holds_any() for each in self._kin()):
             return True
-        if self._taken:
-            raise HeadwaterError(
-                "the pass can't end, since no step has followed this site's last batches. Step "
-                "the optimizer on them, even if they are fewer than usual"
-            )
         taken = self.take(may_wait=True)
-        self.give_back(received=False)
+        self.return_ahead()
         return taken is not None
 
-    def receive(self, count: int) -> None:
+    def receive(self, taken: Taken) -> None:
+        with self._lock:
+            if taken not in self._ahead:
+                raise self.ended()
+            self._ahead.remove(taken)
+            self._received.append(taken)
+            self._receivers.add(threading.current_thread())
+
+    def receive_next(self, count: int) -> None:
         """The loop has so many more batches, in the order in which they were taken."""
-        with self._lock:
-            for taken in [each for each in self._taken if not each.is_received()][:count]:
-                taken.receive()
+        for taken in self._ahead[:count]:
+            self.receive(taken)
 
-    def give_back(self, received: bool) -> None:
+    def return_ahead(self, taken: Taken | None = None) -> None:
+        """The loop won't get this batch, or by default any that it doesn't have."""
         with self._lock:
-            self._return(self._pop(received))
+            returned = [each for each in self._ahead if taken in (None, each)]
+            self._ahead = [each for each in self._ahead if each not in returned]
+            self._return(returned)
 
-    def pass_over(self, taken: Taken) -> None:
-        """It has nothing to train, so it needs no step."""
+    def on_failed_read(self, taken: Taken) -> None:
         with self._lock:
-            self._taken.remove(taken)
-            if self._sampler:
-                self._sampler.pass_over(taken.id)
+            if self.site._rank_count > 1:
+                self.receive(taken)
+                self._has_failed_read = True
+            elif taken in self._ahead:
+                self._ahead.remove(taken)
+                self._pass_over(taken)
 
     def before_plan(self) -> None:
-        """The plan of a step depends on the files that it ends."""
-        if self._by_files:
-            with self._lock:
-                self._planned += self._use_received()
+        """Comes before the plan of a step that has tokens."""
 
     def on_step(self, has_tokens: bool) -> None:
         """Comes right before the library's step. A batch with no tokens goes with the next one."""
         with self._lock:
-            self.receive(self.per_step)
-            held = self._use_received() if has_tokens else []
-            self._planned.clear()
-            self._accumulates |= len(held) > 1 or self._by_files
-            self._stepped_in = self.iteration
-            self._return(self._skipped)
-            if not self._taken:
+            self._has_stepped, self._has_skipped = True, False
+            if has_tokens:
+                self._check_step()
+                self._use_received()
+            if not self._holds_any():
                 self.site._supplies.discard(self)
-            elif self._by_files and self._sampler:  # A site that stops asking loses its batches.
-                self._sampler.give_back(self._sampler.take()[1])
 
     def on_skipped_step(self) -> None:
-        """Its batches get one more try, once a step has succeeded. A loss scale falls with each
-        overflow, so a batch that always overflows must not come back for ever."""
+        """The site has seen that no step trains what the loop has."""
         with self._lock:
-            self.receive(self.per_step)
-            if self._by_files:
-                for taken in self._taken:
-                    taken.comes_again = taken.comes_again or self._retries(taken)
-                self._return([*filter(self._retries, self._planned)])
-                self._planned.clear()
-                return
-            for taken in self._pop(received=True):
-                (self._skipped if self._retries(taken) else self._taken).append(taken)
+            self._has_stepped = self._has_skipped = True
+            self._has_failed_read = False
+            self._skip_received()
+
+    def give_back(self) -> None:
+        """The loop says so, perhaps of a step that the site has already seen it skip."""
+        with self._lock:
+            if not (self._has_skipped and self.per_step):
+                self.on_skipped_step()
+            self._has_skipped = False
 
     def close(self) -> None:
         with self._lock:
+            if not (self._is_closed or self.site._final):
+                self._take_back(heir=None)
+                if self._sampler:
+                    self._sampler.close()
             self._is_closed = True
-            self._taken.clear()
             self.site._supplies.discard(self)
-            if self._sampler and not self.site._final:
-                self._sampler.close()
+
+    def reads_ahead(self, who: str) -> HeadwaterError:
+        return HeadwaterError(
+            f"{who} takes these batches ahead of the loop, so the site can't see which step trains "
+            f"them. {self._READ_AHEAD_CURE}"
+        )
+
+    def ended(self) -> HeadwaterError:
+        if self._is_closed:
+            return HeadwaterError("these batches were closed; ask the site for new ones")
+        return HeadwaterError(
+            "a later iteration over these batches has ended this one; use one at a time"
+        )
+
+    def _needs_step(self) -> HeadwaterError:
+        return HeadwaterError(
+            "the pass can't end, since no step has followed this site's last batches. Step "
+            "the optimizer on them, even if they are fewer than usual"
+        )
+
+    def _kin(self) -> list["Supply"]:
+        """This one, and the site's others that have batches of any of its sets."""
+        sets = {*self._identities}
+        others = self.site._supplies.copy() - {self}
+        return [self, *(each for each in others if not sets.isdisjoint(each._identities))]
+
+    def _holds_any(self) -> bool:
+        return bool(self._ahead or self._received)
+
+    def _doubted(self) -> list[Taken]:
+        """Those that the loop may have gradients of. It may as well have dropped them."""
+        return self._received[: self.per_step - 1] if self.per_step else self._received
+
+    def _end_iteration(self, heir: "Supply") -> None:
+        has_only_looked = bool(self._doubted()) and not self._has_stepped
+        self._take_back(heir)
+        if has_only_looked:
+            left_at, steps = _left_at.setdefault(self.site, {}), self.site._steps
+            if left_at.get(self._identities[0]) == steps - 1:
+                raise HeadwaterError(
+                    "this loop begins several iterations for each step, and each would begin with "
+                    "the batch of the one before. Keep one iter(batches), and call next on that"
+                )
+            left_at[self._identities[0]] = steps
+
+    def _take_back(self, heir: "Supply | None") -> None:
+        """Ends the iteration. The next one is that of `heir`."""
+        self.iteration += 1
+        self._has_stepped = self._has_run_out = self._has_failed_read = False
+        self._receivers.clear()
+        for taken in self._doubted():
+            self._doubt(taken)
+        self._hand_down(heir)
+
+    def _hand_down(self, heir: "Supply | None") -> None:
+        self._return(self._received + self._ahead)
+        self._received, self._ahead = [], []
+
+    def _check_step(self) -> None:
+        if self._has_failed_read:
+            error = HeadwaterError(
+                "this rank's read of a batch failed, and the other ranks can't see that. Skip such "
+                "a step on every rank, and call give_back() on each"
+            )
+        elif self._receivers - {threading.current_thread()} and not self.per_step:
+            error = self.reads_ahead("another thread")
+        else:
+            self._receivers.clear()
+            return
+        self._take_back(heir=self)
+        raise error
+
+    def _use_received(self) -> None:
+        for taken in self._pop_step():
+            if self._sampler:
+                self._sampler.use(taken.id)
+
+    def _skip_received(self) -> None:
+        for taken in self._pop_step():
+            self._pass_over(taken)
+
+    def _pop_step(self) -> list[Taken]:
+        held = self._received[: self.per_step or None]
+        del self._received[: len(held)]
+        return held
+
+    def _doubt(self, taken: Taken) -> None:
+        if self._sampler:
+            self._sampler.doubt(taken.id)
+
+    def _pass_over(self, taken: Taken) -> None:
+        if self._sampler:
+            self._sampler.pass_over(taken.id)
+
+    def _return(self, batches: list[Taken]) -> None:
+        """The library hands them out again in the same order."""
+        for taken in reversed(batches):
+            if self._sampler:
+                self._sampler.give_back(taken.id)
 
     def _open(self) -> None:
         self._opened_at = self.site._native
@@ -196,25 +296,29 @@ class Supply:
         if self._asks:
             sets = [_described(each) for each in self._sets]
             self._sampler = self._opened_at.open_data(sets, self._size, self._least)
+            _say_warnings(self._sampler)
 
-    def _ask(self) -> tuple[Outlook, bool, Taken]:
+    def _check_process(self) -> None:
         if self.site._is_forked:
             raise HeadwaterError(
                 "a DataLoader's worker can't take batches. Pass site.batches(...) as the loader's "
                 "batch_sampler, and it hands them to its workers"
             )
+
+    def _ask(self) -> tuple[Outlook, bool, Taken]:
+        self._check_process()
         if self._is_closed:
-            raise HeadwaterError("these batches were closed; ask the site for new ones")
+            raise self.ended()
         if self._opened_at is not self.site._native:  # It has loaded a state, and joined again.
             self._open()
         message = np.zeros(4 + self._size, np.int64)
         while self._sampler:
             with self._lock:
                 outlook, number, indices = self._sampler.take()
-                if outlook != Outlook.READY and self._skipped:
-                    self._return(self._skipped)
-                elif outlook != Outlook.WAIT:
-                    message[:4] = outlook, not self._taken, number, len(indices) // 8
+                _say_warnings(self._sampler)
+                if outlook != Outlook.WAIT:
+                    is_idle = not (indices or any(each._holds_any() for each in self._kin()))
+                    message[:4] = outlook, is_idle, number, len(indices) // 8
                     message[4 : 4 + len(indices) // 8] = np.frombuffer(indices, np.int64)
                     break
             time.sleep(COMING_POLL_S)
@@ -222,7 +326,7 @@ class Supply:
         taken = Taken(number, message[4 : 4 + count])
         if count:
             with self._lock:
-                self._taken.append(taken)
+                self._ahead.append(taken)
                 self.site._supplies.add(self)
         return Outlook(outlook), bool(is_idle), taken
 
@@ -231,38 +335,13 @@ class Supply:
             self._tell(numbers)
         return numbers
 
-    def _retries(self, taken: Taken) -> bool:
-        if not self._retried.issuperset(indices := taken.indices.tolist()):
-            self._retried.update(indices)
-            return True
-        what = f"file {indices[0]}" if self._by_files else f"sample {indices[0]} and its batch"
-        say(logging.WARNING, f"two steps on {what} were skipped, so the pass goes on without them")
-        return False
 
-    def _use_received(self) -> list[Taken]:
-        held = self._pop(received=True)
-        for taken in held:
-            if self._sampler:
-                (self._sampler.give_back if taken.comes_again else self._sampler.use)(taken.id)
-        return held
-
-    def _pop(self, received: bool) -> list[Taken]:
-        found = [each for each in self._taken if each.is_received() == received]
-        self._taken = [each for each in self._taken if each.is_received() != received]
-        return found
-
-    def _return(self, batches: list[Taken]) -> None:
-        """Empties the list. The library hands them out again in the same order."""
-        while batches:
-            taken = batches.pop()
-            if self._sampler:
-                self._sampler.give_back(taken.id)
-
-
-def _identity(data: Data) -> tuple[bytes | str, int]:
-    return data.content or data.name, data.size
+def _say_warnings(sampler: _native.Sampler) -> None:
+    for warning in sampler.take_warnings():
+        say(logging.WARNING, warning)
 
 
 def _described(data: Data) -> tuple[object, ...]:
     name, weights = data.name.encode(errors="replace"), sorted(data.weights.items())
-    return name, data.content, data.size, data.seed, data.block, data.passes or 0, weights
+    order = data.size, data.seed, data.block, data.passes or 0
+    return name, data.content, *order, weights, *data.likeness

@@ -78,7 +78,7 @@ std::vector<bool> DealTier(std::span<Taker> takers, std::size_t tier, std::uint6
 }  // namespace
 
 std::array<Span, kTiers> TiersOf(const SetPositions& set) {
-  const std::uint64_t border = (set.PassesDone() + 1) * set.spec.size();
+  const std::uint64_t border = (set.PassesOver() + 1) * set.spec.size();
   return {Span{0, border}, Span{border, kNoEnd}};
 }
 

@@ -10,7 +10,7 @@
 
 namespace headwater::data {
 
-// Tier 0 is the first pass that is not done, which is shared fairly so that all finish it together.
+// Tier 0 is the first pass that is not over, which is shared fairly so that all finish it together.
 // Tier 1 is the later passes, of which a taker gets only enough to go on without a break.
 inline constexpr std::size_t kTiers = 2;
 using ByTier = std::array<std::uint64_t, kTiers>;

@@ -138,7 +138,9 @@ Samples JoinFronts(const Samples& samples) {
         (!fronts.empty() && WidthOf(fronts) > kWidest)) {
       return samples;
     }
-    if (fronts.empty() || rest.others_size() + rest.repeats_size() > 0) joint.Add(std::move(rest));
+    const int lists = rest.others_size() + rest.repeats_size() + rest.parts_size() +
+                      rest.doubted_size() + rest.earlier_size() + rest.readings_size();
+    if (fronts.empty() || lists > 0) joint.Add(std::move(rest));
   }
   std::erase_if(sets, [](const auto& set) { return set.second.empty(); });
   if (sets.size() < 2) return samples;

@@ -4,12 +4,14 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <utility>
 
 namespace headwater::data {
 namespace {
 
 constexpr std::size_t kLongestName = 200;
+constexpr int kLongestSketch = 16;
 constexpr unsigned kRounds = 8;
 // Narrower halves give a visibly uneven shuffle.
 constexpr unsigned kLeastHalfBits = 3;
@@ -38,7 +40,17 @@ Status CheckSet(const proto::DataSet& set) {
     return fault(fmt::format("{} passes over {} samples are past the limit of 2^61 in all",
                              set.passes(), set.size()));
   }
+  if (set.sketch_size() > kLongestSketch) {
+    return fault(fmt::format("a data set's sketch has {} numbers; the limit is {}",
+                             set.sketch_size(), kLongestSketch));
+  }
   return {};
+}
+
+bool AreAlike(const proto::DataSet& one, const proto::DataSet& other) {
+  return one.outline() != 0 && one.outline() == other.outline() && one.size() == other.size() &&
+         std::ranges::equal(one.sketch(), other.sketch(),
+                            [](double a, double b) { return std::abs(a - b) <= 1; });
 }
 
 Order::Order(const proto::DataSet& set)

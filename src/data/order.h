@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "data/ranges.h"
 #include "headwater/result.h"
 #include "proto/data.pb.h"
 
@@ -17,7 +18,11 @@ inline constexpr std::uint64_t kLargestBatch = std::uint64_t{1} << 24;
 // So many passes stand for no end.
 constexpr std::uint64_t MostPasses(std::uint64_t size) { return kOutside / size; }
 
+inline Ranges InPasses(const Spans& places) { return Ranges(places).Within(Span{0, kOutside}); }
+
 Status CheckSet(const proto::DataSet& set);
+// Whether they have the same data, but for rounding.
+[[nodiscard]] bool AreAlike(const proto::DataSet& one, const proto::DataSet& other);
 
 class Order {
  public:

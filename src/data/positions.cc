@@ -1,6 +1,7 @@
 #include "data/positions.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "data/fronts.h"
 #include "data/joint_fronts.h"
@@ -18,14 +19,19 @@ Ranges SetPositions::Done() const {
   Ranges done(Span{0, end()});
   done.Remove(free);
   done.Remove(skipped);
+  done.Remove(failed);
   for (const auto& [region, lease] : leases) done.Remove(lease);
   return done;
 }
 
-std::uint64_t SetPositions::PassesDone() const {
+std::uint64_t SetPositions::PassesOver() const {
   std::uint64_t first = free.empty() ? end() : free.begin()->first;
   for (const auto& [region, lease] : leases) first = std::min(first, lease.begin()->first);
   return first / spec.size();
+}
+
+std::uint64_t SetPositions::PassesDone() const {
+  return std::min(PassesOver(), (failed.empty() ? end() : failed.begin()->first) / spec.size());
 }
 
 Ranges SetPositions::EndLease(std::uint32_t region, const Ranges& places) {
@@ -49,6 +55,8 @@ void Positions::Follow(const proto::Manifest& manifest, const OnDone& on_done) {
   }
   for (const proto::DataSet& spec : entry.sets()) Declare(spec);
   for (const proto::DataBar& bar : entry.bars()) Bar(bar);
+  for (const std::uint32_t set : entry.retried()) Retry(set);
+  for (const proto::DataLease& lease : entry.failed()) Fail(lease);
   for (const proto::DataLease& lease : entry.returned()) Return(lease);
   for (const proto::DataLease& lease : entry.leased()) Lease(lease);
 }
@@ -59,15 +67,24 @@ void Positions::Judge(proto::Judgement& judgement) {
   for (const proto::Trained& trained : judgement.tally().trained()) {
     const std::optional<std::uint32_t> number = NumberOf(trained.key());
     if (!number || !judgement.applied()) continue;
-    const Ranges& lease = sets_[*number].LeaseOf(region);
+    const SetPositions& set = sets_[*number];
+    const Ranges& lease = set.LeaseOf(region);
     Ranges left = lease;
+    for (const proto::Trained::Part& part : trained.parts()) {
+      if (part.is_whole()) left.Remove(Ranges(part.reading().places()));
+    }
     Spans repeats;
     for (const Span& span : Decode(trained.places())) {
       const Ranges places(span);
       for (const Span& repeat : places.Without(left.Take(places))) Append(repeats, repeat);
     }
-    proto::DataDone& done = *judgement.add_samples() = CodeDone(lease, lease.Without(left));
+    const Ranges finished = lease.Without(left);
+    proto::DataDone& done = *judgement.add_samples() = CodeDone(lease, finished);
     done.set_set(*number);
+    Ranges spent(Span{kOutside, kNoEnd});
+    if (trained.parts_size() + trained.doubted_size() > 0) spent.Add(set.Done());
+    for (const Span& span : set.readings.Judge(trained, spent, finished, done))
+      Append(repeats, span);
     *done.mutable_repeats() = Encode(repeats);
     Finish(region, done);
   }
@@ -79,11 +96,14 @@ Ranges Positions::Finish(std::uint32_t region, const proto::DataDone& done) {
   if (done.set() >= sets_.size()) return {};
   SetPositions& set = sets_[done.set()];
   set.repeats += CountOf(Decode(done.repeats()));
-  return set.EndLease(region, ReadDone(set.LeaseOf(region), done));
+  Ranges finished = set.EndLease(region, ReadDone(set.LeaseOf(region), done));
+  set.readings.Follow(done.readings(), finished);
+  return finished;
 }
 
 bool Positions::Declare(const proto::DataSet& spec) {
-  if (!CheckSet(spec).ok() || (!NumberOf(spec.key()) && sets_.size() >= kMostSets)) return false;
+  if (!CheckSet(spec).ok()) return false;
+  if (!NumberOf(spec.key()) && (sets_.size() >= kMostSets || Alike(spec) != nullptr)) return false;
   const auto [number, is_new] = numbers_.try_emplace(spec.key(), sets_.size());
   if (is_new) sets_.emplace_back(SetPositions{.spec = spec}).spec.set_passes(0);
   SetPositions& set = sets_[number->second];
@@ -105,7 +125,31 @@ bool Positions::Bar(const proto::DataBar& bar) {
   set.skipped.Add(set.free.Take(places));
   for (auto& [region, lease] : set.leases) set.skipped.Add(lease.Take(places));
   std::erase_if(set.leases, [](const auto& lease) { return lease.second.empty(); });
-  return set.barred_places.count() + set.barred_samples.count() > before;
+  set.skipped.Add(set.failed.Take(places));
+  if (set.barred_places.count() + set.barred_samples.count() == before) return false;
+  const Order order(set.spec);
+  for (const Span& span : Ranges(set.failed)) {
+    for (std::uint64_t place = span.first; place < span.end; ++place) {
+      if (set.barred_samples.Has(order.SampleAt(place)))
+        set.skipped.Add(set.failed.Take(Ranges(Span{place, place + 1})));
+    }
+  }
+  Retry(bar.set());  // The others may have failed only for being in a batch with those.
+  return true;
+}
+
+bool Positions::Retry(std::uint32_t set) {
+  if (set >= sets_.size() || sets_[set].failed.empty()) return false;
+  sets_[set].free.Add(std::exchange(sets_[set].failed, {}));
+  return true;
+}
+
+bool Positions::Fail(const proto::DataLease& lease) {
+  if (lease.set() >= sets_.size()) return false;
+  SetPositions& set = sets_[lease.set()];
+  const Ranges places = set.EndLease(lease.region(), Ranges(lease.places()));
+  set.failed.Add(places);
+  return !places.empty();
 }
 
 bool Positions::Return(const proto::DataLease& lease) {
@@ -128,6 +172,8 @@ void Positions::Restore(const Positions& then) {
     SetPositions& set = sets_[number];
     const bool was_known = number < then.sets_.size();
     set.repeats = was_known ? then.sets_[number].repeats : 0;
+    set.readings = was_known ? then.sets_[number].readings : Readings();
+    set.failed = {};
     set.free = Ranges(Span{0, set.end()});
     if (was_known) set.free.Remove(then.sets_[number].Done());
     set.skipped = set.free.Take(set.barred_places);
@@ -151,6 +197,8 @@ proto::DataState Positions::State() const {
     *stored.mutable_barred()->mutable_places() = Encode(set.barred_places);
     *stored.mutable_barred()->mutable_samples() = Encode(set.barred_samples);
     stored.set_repeats(set.repeats);
+    *stored.mutable_failed() = Encode(set.failed);
+    *stored.mutable_readings() = set.readings.State();
   }
   return state;
 }
@@ -166,7 +214,9 @@ void Positions::Replace(const proto::DataState& state) {
                      .skipped = Ranges(stored.skipped()),
                      .barred_places = Ranges(stored.barred().places()),
                      .barred_samples = Ranges(stored.barred().samples()),
-                     .repeats = stored.repeats()});
+                     .repeats = stored.repeats(),
+                     .failed = Ranges(stored.failed())});
+    sets_.back().readings.Follow(stored.readings(), {});
     for (const proto::DataLease& lease : stored.leases()) {
       Ranges places(lease.places());
       if (!places.empty()) sets_.back().leases[lease.region()] = std::move(places);
@@ -177,6 +227,12 @@ void Positions::Replace(const proto::DataState& state) {
 std::optional<std::uint32_t> Positions::NumberOf(std::uint64_t key) const {
   const auto number = numbers_.find(key);
   return number == numbers_.end() ? std::nullopt : std::optional(number->second);
+}
+
+const proto::DataSet* Positions::Alike(const proto::DataSet& spec) const {
+  const auto found = std::ranges::find_if(
+      sets_, [&spec](const SetPositions& set) { return AreAlike(set.spec, spec); });
+  return found == sets_.end() ? nullptr : &found->spec;
 }
 
 }  // namespace headwater::data

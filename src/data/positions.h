@@ -1,5 +1,5 @@
 // Where each data set stands by the ledger. P9 rests on this alone: a place is free, leased to one
-// region, skipped or done, and only an applied delta of the region that has it makes it done.
+// region, skipped, failed or done. Only an applied delta of the region that has it makes it done.
 #pragma once
 
 #include <cstdint>
@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "data/ranges.h"
+#include "data/readings.h"
 #include "proto/manifest.pb.h"
 
 namespace headwater::data {
@@ -25,18 +26,22 @@ struct SetPositions {
   Ranges barred_places;  // Also those that were done before, in case a restore undoes that.
   Ranges barred_samples;
   std::uint64_t repeats = 0;
+  Ranges failed;
+  Readings readings;
 
   // Of the last pass.
   [[nodiscard]] std::uint64_t end() const { return spec.passes() * spec.size(); }
   [[nodiscard]] const Ranges& LeaseOf(std::uint32_t region) const;
   [[nodiscard]] Ranges Done() const;
   // From the first, up to one that still has a free or leased place.
+  [[nodiscard]] std::uint64_t PassesOver() const;
+  // The same, or up to one that has a failed place.
   [[nodiscard]] std::uint64_t PassesDone() const;
 
   // Removes and returns those that the region has.
   Ranges EndLease(std::uint32_t region, const Ranges& places);
 
-  friend HW_FIELDS(SetPositions, a, b, c, d, e, f, g);
+  friend HW_FIELDS(SetPositions, a, b, c, d, e, f, g, h, i);
 };
 
 // No entry can make it fail. Whatever doesn't fit, such as a lease of places that aren't free, has
@@ -58,14 +63,19 @@ class Positions {
   // These return whether anything changed.
   bool Declare(const proto::DataSet& spec);
   bool Bar(const proto::DataBar& bar);
+  bool Retry(std::uint32_t set);
+  bool Fail(const proto::DataLease& lease);
   bool Return(const proto::DataLease& lease);
   void Lease(const proto::DataLease& lease);
-  // Exactly those places are done that were done `then`. Bars stay, and so do the other leases.
+  // Exactly those places are done that were done `then`, and none has failed. Bars stay, and so do
+  // the other leases.
   void Restore(const Positions& then);
 
   [[nodiscard]] proto::DataState State() const;
   [[nodiscard]] const std::vector<SetPositions>& sets() const { return sets_; }
   [[nodiscard]] std::optional<std::uint32_t> NumberOf(std::uint64_t key) const;
+  // Null if no set has the same data as this one, but for rounding.
+  [[nodiscard]] const proto::DataSet* Alike(const proto::DataSet& spec) const;
   // Of the last manifest that it has followed, and the last with the whole state.
   [[nodiscard]] std::uint64_t index() const { return index_; }
   [[nodiscard]] std::uint64_t whole_at() const { return whole_at_; }

@@ -19,20 +19,48 @@ void Join(const Spans& more, Spans& spans) {
 
 }  // namespace
 
-void Add(const Trained& more, Trained& trained) {
-  for (const auto& [key, spans] : more) Join(spans, trained[key]);
+void Add(const Places& more, Places& places) {
+  for (const auto& [key, spans] : more) Join(spans, places[key]);
 }
 
 void Add(const proto::Trained& more, Trained& trained) {
-  Join(Decode(more.places()), trained[more.key()]);
+  Join(Decode(more.places()), trained.places[more.key()]);
+  if (!more.doubted().empty()) Join(Decode(more.doubted()), trained.doubted[more.key()]);
+  for (const proto::Trained::Part& coded : more.parts()) {
+    Trained::Part& part = trained.parts[more.key()][coded.reading().id()];
+    part.places = Ranges(coded.reading().places());
+    part.is_in_work |= coded.is_in_work();
+    part.is_whole |= coded.is_whole();
+  }
+}
+
+Places Finished(const Trained& trained) {
+  Places places = trained.places;
+  for (const auto& [key, parts] : trained.parts) {
+    for (const auto& [reading, part] : parts) {
+      if (part.is_whole) Join({part.places.begin(), part.places.end()}, places[key]);
+    }
+  }
+  return places;
 }
 
 google::protobuf::RepeatedPtrField<proto::Trained> Encode(const Trained& trained) {
+  std::map<std::uint64_t, proto::Trained> sets;
+  for (const auto& [key, spans] : trained.places) *sets[key].mutable_places() = Encode(spans);
+  for (const auto& [key, spans] : trained.doubted) *sets[key].mutable_doubted() = Encode(spans);
+  for (const auto& [key, parts] : trained.parts) {
+    for (const auto& [reading, part] : parts) {
+      proto::Trained::Part& coded = *sets[key].add_parts();
+      coded.mutable_reading()->set_id(reading);
+      *coded.mutable_reading()->mutable_places() = Encode(part.places);
+      coded.set_is_in_work(part.is_in_work);
+      coded.set_is_whole(part.is_whole);
+    }
+  }
   google::protobuf::RepeatedPtrField<proto::Trained> coded;
-  for (const auto& [key, spans] : trained) {
-    proto::Trained& set = *coded.Add();
+  for (auto& [key, set] : sets) {
     set.set_key(key);
-    *set.mutable_places() = Encode(spans);
+    coded.Add(std::move(set));
   }
   return coded;
 }

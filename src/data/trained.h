@@ -9,11 +9,29 @@
 
 namespace headwater::data {
 
-// By the set's key. A place that was trained twice is there twice.
-using Trained = std::map<std::uint64_t, Spans>;
+// By the set's key. A place may be there several times.
+using Places = std::map<std::uint64_t, Spans>;
 
-void Add(const Trained& more, Trained& trained);
+// As in proto::Trained.
+struct Trained {
+  struct Part {
+    Ranges places;
+    bool is_in_work = false;
+    bool is_whole = false;
+  };
+
+  Places places;
+  Places doubted;
+  std::map<std::uint64_t, std::map<std::uint64_t, Part>> parts;  // By key, and then by reading.
+
+  [[nodiscard]] bool empty() const { return places.empty() && doubted.empty() && parts.empty(); }
+  void clear() { *this = {}; }
+};
+
+void Add(const Places& more, Places& places);
 void Add(const proto::Trained& more, Trained& trained);
+// Those that the work makes done, if it is applied.
+[[nodiscard]] Places Finished(const Trained& trained);
 [[nodiscard]] google::protobuf::RepeatedPtrField<proto::Trained> Encode(const Trained& trained);
 
 }  // namespace headwater::data

@@ -31,6 +31,9 @@ Result<proto::DataAnswer> RowsOf(const Ledger& ledger, VersionNumber first, Vers
       row.set_set(done.set());
       *row.mutable_places() = data::Encode(places);
       *row.mutable_repeats() = done.repeats();
+      *row.mutable_parts() = done.parts();
+      *row.mutable_doubted() = done.doubted();
+      *row.mutable_earlier() = done.earlier();
       bytes += row.ByteSizeLong();
     });
     if (manifest->has_restore()) {

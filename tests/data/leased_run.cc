@@ -72,7 +72,7 @@ void LeasedRun::RestartHub(std::uint32_t region) {
       });
   for (Site& site : sites_) {
     if (site.region != region) continue;
-    site.stock.OnFate(1, site.updates, /*applied=*/true);
+    site.stock.OnFate(1, site.updates, /*applied=*/false);
     Connect(site);
   }
 }
@@ -122,7 +122,7 @@ void LeasedRun::Tick() {
     version_at_ = now_ + FromSeconds(shape_.period_s);
     manifest = NextVersion();
   }
-  std::vector<DataSample> added;
+  std::vector<Row> added;
   for (std::uint32_t region = 0; region < shape_.regions; ++region) {
     Hub& hub = hubs_[region];
     hub.run.has_leader = !hub.is_cut;
@@ -169,37 +169,88 @@ void LeasedRun::Tick() {
 void LeasedRun::Train(Site& site) const {
   if (site.pauses) return;
   for (site.owed_s += shape_.tick_s; site.owed_s >= site.step_s; site.owed_s -= site.step_s) {
-    const Batch batch = site.mixture.Take(site.stock, ledger_.progress().steps);
-    site.supply = batch.supply;
-    if (batch.supply != Supply::kReady) {
-      if (site.trained > 0 && batch.supply == Supply::kWait) site.waited_s += shape_.tick_s;
+    const std::vector<Row> rows = site.rows_of ? TakeRows(site) : TakeBatch(site);
+    if (site.supply != Supply::kReady) {
+      if (site.trained > 0 && site.supply == Supply::kWait) site.waited_s += shape_.tick_s;
       site.owed_s = site.step_s;
       return;
     }
-    HW_CHECK(site.stock.Use(batch.id).ok());
+    if (rows.empty()) continue;
     site.stock.OnStep(/*has_tokens=*/true);
     ++site.steps;
-    site.trained += batch.samples.size();
-    site.outside += std::ranges::count(batch.samples, DataSample::kRepeat, &DataSample::pass);
-    if (shape_.keeps_marks) std::ranges::copy(batch.samples, std::back_inserter(site.work));
+    site.trained += rows.size();
+    site.outside += std::ranges::count(rows, DataSample::kRepeat, &DataSample::pass);
+    site.is_spoiled |= std::ranges::count(rows, Trouble::kSpoils, site.trouble) > 0;
+    if (shape_.keeps_marks) std::ranges::copy(rows, std::back_inserter(site.work));
   }
+}
+
+std::vector<LeasedRun::Row> LeasedRun::TakeBatch(Site& site) const {
+  const Batch batch = site.mixture.Take(site.stock, ledger_.progress().steps);
+  site.supply = batch.supply;
+  if (std::ranges::count(batch.samples, Trouble::kSkips, site.trouble) > 0) {
+    site.stock.PassOver(batch.id);
+    return {};
+  }
+  HW_CHECK(site.stock.Use(batch.id).ok());
+  std::vector<Row> rows;
+  rows.reserve(batch.samples.size());
+  for (const DataSample& sample : batch.samples) rows.push_back({sample});
+  return rows;
+}
+
+std::vector<LeasedRun::Row> LeasedRun::TakeRows(Site& site) const {
+  const auto open_files = [&] {
+    while (site.files.size() < site.at_once) {
+      const Batch batch = site.mixture.Take(site.stock, ledger_.progress().steps);
+      site.supply = batch.supply;
+      if (batch.supply != Supply::kReady) break;
+      site.files.push_back({batch.id, {batch.samples.front()}});
+    }
+  };
+  open_files();
+  std::vector<Row> rows;
+  std::vector<std::uint64_t> ended;
+  for (File& file : std::exchange(site.files, {})) {
+    site.stock.Begin(file.batch);
+    rows.push_back(file.next);
+    if (++file.next.number < site.rows_of(file.next.index)) {
+      site.files.push_back(file);
+    } else {
+      ended.push_back(file.batch);
+    }
+  }
+  if (!ended.empty()) open_files();
+  for (const std::uint64_t batch : ended) HW_CHECK(site.stock.Use(batch).ok());
+  if (!rows.empty()) site.supply = Supply::kReady;
+  return rows;
 }
 
 // Also gives the delta before it its verdict.
 void LeasedRun::Seal(std::uint32_t region) {
   Hub& hub = hubs_[region];
   const RegionStanding standing = ledger_.standing(region);
-  hub.subleases->OnJudged(standing.judged, !hub.sealed || hub.sealed->judgement.applied());
+  const bool was_applied = !hub.sealed || hub.sealed->judgement.applied();
+  hub.subleases->OnJudged(standing.judged, was_applied);
   Delta& delta = hub.sealed.emplace(Delta());
   data::Trained trained;
   for (const auto& [connection, place] : hub.roster->places()) {
     Site& site = *connections_.at(connection);
-    site.stock.OnFate(1, site.updates, /*applied=*/true);
+    site.stock.OnFate(1, site.updates, was_applied);
     if (site.steps == 0 || hub.is_drained) continue;
     const auto places = site.stock.OnSeal(++site.updates);
+    if (std::exchange(site.is_spoiled, false)) {
+      hub.subleases->OnSettled({.sources = {{site.session}}, .refusal = "spoiled"});
+      site.stock.OnSpoiled(site.updates);
+      site.stock.OnWorkDropped();
+      site.steps = 0;
+      site.work.clear();
+      continue;
+    }
     for (const proto::Trained& each : places) data::Add(each, trained);
-    hub.subleases->OnSettled(
-        {.sequence = standing.judged + 1, .trained = {places.begin(), places.end()}});
+    hub.subleases->OnSettled({.sources = {{site.session}},
+                              .sequence = standing.judged + 1,
+                              .trained = {places.begin(), places.end()}});
     hub.tally.Add({site.name, site.session}, site.updates, site.steps * kStepTokens, site.steps);
     delta.judgement.set_tokens(delta.judgement.tokens() +
                                std::exchange(site.steps, 0) * kStepTokens);
@@ -251,7 +302,7 @@ void LeasedRun::Choose(std::optional<proto::Manifest> manifest) {
 
 std::vector<int> LeasedRun::Marks(std::uint32_t set, std::uint64_t size) const {
   std::vector<int> marks(size);
-  for (const std::vector<DataSample>& samples : added_) {
+  for (const std::vector<Row>& samples : added_) {
     for (const DataSample& sample : samples) {
       if (sample.set == set) ++marks.at(sample.index);
     }

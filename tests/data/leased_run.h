@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <list>
 #include <memory>
 #include <optional>
@@ -23,6 +24,15 @@ class LeasedRun {
     double period_s = 1;      // Of versions.
     bool keeps_marks = true;  // And the old manifests.
   };
+  // One row of a sample. Only a stream's files have several.
+  struct Row : DataSample {
+    std::uint64_t number = 0;
+  };
+  struct File {
+    std::uint64_t batch = 0;
+    Row next;
+  };
+  enum class Trouble { kNone, kSkips, kSpoils };
   struct Site {
     std::string name;
     std::uint64_t session = 0;
@@ -31,10 +41,16 @@ class LeasedRun {
     Stock stock{session};
     Mixture mixture;
     bool pauses = false;  // Its loop does, while its heartbeats go on.
+    // With these, each sample is a file, and a step trains a row of each open one.
+    std::function<std::uint64_t(std::uint64_t file)> rows_of;
+    std::size_t at_once = 1;
+    std::function<Trouble(const DataSample&)> trouble = [](const auto&) { return Trouble::kNone; };
 
     double owed_s = 0;
     std::uint64_t steps = 0;  // These two are not sealed yet.
-    std::vector<DataSample> work;
+    std::vector<Row> work;
+    std::vector<File> files;
+    bool is_spoiled = false;
     std::uint64_t updates = 0;
     regional::ConnectionId connection = 0;
 
@@ -51,7 +67,9 @@ class LeasedRun {
   void Crash(Site& site);
   void RestartHub(std::uint32_t region);
   void CutOff(std::uint32_t region, bool is_cut) { hubs_[region].is_cut = is_cut; }
-  void RefuseDeltasOf(std::uint32_t region) { hubs_[region].is_refused = true; }
+  void RefuseDeltasOf(std::uint32_t region, bool are_refused = true) {
+    hubs_[region].is_refused = are_refused;
+  }
   void Drain(std::uint32_t region, bool is_drained) { hubs_[region].is_drained = is_drained; }
   void Restore(std::uint64_t version);
   void Bar(const proto::DataBar& bar) { bars_.push_back(bar); }
@@ -66,6 +84,8 @@ class LeasedRun {
   [[nodiscard]] const data::Positions& positions() const { return *positions_; }
   // How often the newest version holds each sample of the set at this position in the options.
   [[nodiscard]] std::vector<int> Marks(std::uint32_t set, std::uint64_t size) const;
+  // By version. A restore empties those that it undoes.
+  [[nodiscard]] const std::vector<std::vector<Row>>& added() const { return added_; }
   // Of all manifests, and of what they would be without data.
   [[nodiscard]] std::uint64_t ledger_bytes() const { return ledger_bytes_; }
   [[nodiscard]] std::uint64_t plain_bytes() const { return plain_bytes_; }
@@ -73,7 +93,7 @@ class LeasedRun {
  private:
   struct Delta {
     proto::Judgement judgement;
-    std::vector<DataSample> samples;
+    std::vector<Row> samples;
   };
   struct Hub {
     std::uint64_t nonce = 0;
@@ -92,6 +112,9 @@ class LeasedRun {
   void Connect(Site& site);
   void Tick();
   void Train(Site& site) const;
+  // Each returns the rows of the site's next step.
+  std::vector<Row> TakeBatch(Site& site) const;
+  std::vector<Row> TakeRows(Site& site) const;
   void Seal(std::uint32_t region);
   proto::Manifest NextVersion() const;
   void Choose(std::optional<proto::Manifest> manifest);
@@ -109,8 +132,7 @@ class LeasedRun {
   std::map<regional::ConnectionId, Site*> connections_;
   std::uint64_t last_id_ = 0;
   std::vector<proto::DataBar> bars_;
-  std::vector<std::vector<DataSample>>
-      added_;  // By version. A restore empties those that it undoes.
+  std::vector<std::vector<Row>> added_;
   std::uint64_t ledger_bytes_ = 0;
   std::uint64_t plain_bytes_ = 0;
 };

@@ -62,7 +62,7 @@ TEST(Ranges, TrainedPlacesKeepTheirRepeats) {
     std::mt19937_64 random(seed);
     const Spans spans = SomeSpans(random);
     Trained trained;
-    Add({{7, spans}}, trained);
+    Add({{7, spans}}, trained.places);
     const Spans read = Decode(Encode(trained).at(0).places());
     ASSERT_EQ(CountOf(read), CountOf(spans));
     ASSERT_EQ(Ranges(read), Ranges(spans));

@@ -114,8 +114,9 @@ def test_a_thread_that_takes_batches_ahead_must_say_how_many_a_step_has(plain_ru
     tally.site.step(0)
     batches = tally.site.batches(Data("rows", 48), 4)
     with ThreadPoolExecutor(1) as pool:
+        pool.submit(list, batches).result()
         with pytest.raises(HeadwaterError, match="per_step="):
-            pool.submit(list, batches).result()
+            tally.site.step(4)
         batches = tally.site.batches(Data("rows", 48), 4, per_step=2)
         ahead = pool.submit(list, islice(batches, 6)).result()
     tally.train([ahead[0] + ahead[1]])

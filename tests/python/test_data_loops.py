@@ -1,10 +1,14 @@
 """Loops that leave an iteration over the run's data, and begin another."""
 
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from itertools import islice
+from random import Random
 
 import pytest
 from headwater import Data, HeadwaterError
+from known_bug import known_bug
+from random_loop import FILE_ROWS, ROWS, check_ledger, rows_of, run_loop
 from tally import Tally
 
 
@@ -31,24 +35,80 @@ def test_epochs_that_break_before_the_step_lose_and_repeat_nothing(plain_run, ma
 
 
 @pytest.mark.parametrize("make", [batches_of, stream_of])
-def test_a_step_may_accumulate_batches_of_two_epochs(plain_run, make):
+def test_gradients_that_are_kept_across_a_break_make_recorded_repeats(plain_run, make):
     tally, held = Tally(plain_run, 120), []
     batches = make(tally)
-    for _ in range(10):
+    while batches.remain():
         for batch in islice(batches, 3):
             held += batch
             if len(held) == 8:
                 tally.train([held])
                 held = []
+        if held and len({*tally.trained, *held}) == 120:
+            tally.train([held])
+    assert len(tally.trained) > 120
+    check_ledger(plain_run.folder, tally.trained)
+
+
+@pytest.mark.parametrize("make", [batches_of, stream_of])
+def test_a_loop_that_accumulates_batches_of_an_iteration_each_is_told_the_cure(plain_run, make):
+    tally = Tally(plain_run, 120)
+    batches = make(tally)
+    with pytest.raises(HeadwaterError, match=r"Keep one iter\(batches\)"):
+        for _ in range(2):
+            tally.train([[index for _ in range(3) for index in next(iter(batches))]])
+    check_ledger(plain_run.folder, tally.train(batches))
+
+
+@pytest.mark.parametrize("make", [batches_of, stream_of])
+def test_a_skip_and_new_batches_for_each_epoch_lose_and_repeat_nothing(plain_run, make):
+    tally = Tally(plain_run, 120)
+    for epoch in range(12):
+        for number, batch in enumerate(batches := make(tally)):
+            if number == 3:
+                break
+            batches.give_back() if (epoch, number) == (0, 1) else tally.train([batch])
     assert sorted(tally.trained) == [*range(120)]
 
 
-def test_a_step_may_accumulate_batches_of_an_iteration_each(plain_run):
+def test_a_step_of_two_batches_makes_no_later_break_lose_one(plain_run):
     tally = Tally(plain_run, 120)
     batches = batches_of(tally)
-    for count in (1, 3, 3):
-        tally.train([[index for _ in range(count) for index in next(iter(batches))]])
-    assert len(set(tally.trained)) == 28
+    tally.train([[index for batch in islice(batches, 2) for index in batch]])
+    for _ in range(10):
+        for number, batch in enumerate(batches):
+            if number == 3:
+                break
+            tally.train([batch])
+    assert sorted(tally.trained) == [*range(120)]
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_random_loops_train_all_that_is_done_and_repeat_only_what_is_recorded(plain_run, is_stream):
+    tally = Tally(plain_run, ROWS * (seeds := 8))
+
+    def reopen():
+        if not is_stream:
+            return [tally.site.batches(Data(str(seed), ROWS), random.randint(3, 5))] * 2
+        files, size = Data(str(seed), ROWS // FILE_ROWS), random.choice([4, 4, 4, 7])
+        return [tally.site.stream(files, partial(rows_of), size, at_once=random.randint(1, 3))] * 2
+
+    def step(rows):
+        tally.train([[ROWS * seed + row for row in rows]])
+
+    for seed in range(seeds):
+        tally.trained = []
+        run_loop(random := Random(seed), reopen, step, lambda sampler: sampler.give_back())
+        check_ledger(plain_run.folder, [row % ROWS for row in tally.trained], seed)
+    assert plain_run.exported()["counts"].min() > 0
+
+
+def test_batches_that_a_loop_passes_over_without_a_word_are_not_done(plain_run):
+    tally = Tally(plain_run, 120)
+    tally.train(islice(batches := batches_of(tally), 5, None))
+    assert batches.passes_done == [1]
+    with known_bug("they look like accumulated ones"):
+        assert sorted(tally.trained) == [*range(120)]
 
 
 def test_a_look_through_other_batches_of_the_set_loses_nothing(plain_run):
@@ -63,8 +123,13 @@ def test_a_stream_whose_last_batch_is_short_ends_with_the_pass(plain_run):
     assert rows.passes_done == [1]
 
 
-def test_a_thread_may_not_read_a_stream_ahead(plain_run):
+@pytest.mark.parametrize("make", [batches_of, stream_of])
+def test_no_step_names_what_a_thread_has_read_ahead_but_a_loop_may_move(plain_run, make):
     tally = Tally(plain_run, 120)
-    tally.site.step(0)
-    with ThreadPoolExecutor(1) as pool, pytest.raises(HeadwaterError, match="another thread"):
-        pool.submit(list, stream_of(tally)).result()
+    batches = make(tally)
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(list, islice(batches, 20)).result()
+        with pytest.raises(HeadwaterError, match="another thread"):
+            tally.site.step(4)
+        tally.train(islice(batches, 2))
+        assert sorted(pool.submit(tally.train, batches).result()) == [*range(120)]

@@ -25,6 +25,7 @@ from headwater.megatron.published import NoCounterpartError, config_of, publish
 from headwater.pytorch import TorchSite
 from headwater.pytorch.masters import Master
 from headwater.pytorch.schedules import Computed
+from headwater.pytorch.skips import follow_skips
 from headwater.settings import FilePath
 
 __all__ = ["Schedule", "join", "save_config"]
@@ -79,7 +80,9 @@ def join(
     unsaved = [name for name, _ in whole.named_buffers() if name not in places]
     options["local"] = [*options.get("local", ()), *unsaved]
     inner = [part.optimizer for part in parts]
-    return headwater.pytorch.join(whole, inner, hub, places=places, **options)
+    site = headwater.pytorch.join(whole, inner, hub, places=places, **options)
+    follow_skips(optimizer, site._optimizers)
+    return site
 
 
 class Schedule(Computed):

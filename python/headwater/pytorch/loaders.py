@@ -1,41 +1,41 @@
 """Makes a data loader that the Trainer has built take its samples from the run."""
 
+import dataclasses
 import itertools
 import logging
-from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from typing import Any
 
 from torch.utils.data import BatchSampler, DataLoader, IterableDataset, SequentialSampler
 
-from headwater.content import digest_in_worker, digest_of_rows
+from headwater.content import Content, digest_in_worker, digest_of_rows
 from headwater.data import Data
 from headwater.errors import HeadwaterError
 from headwater.events import say
-from headwater.pytorch.reseeding import picks_by_position, streams_in
+from headwater.files import Files
+from headwater.likeness import Likeness
 from headwater.pytorch.site import TorchSite
-from headwater.samplers import Stream
-from headwater.supply import Supply, Taken
+from headwater.pytorch.stream_files import StreamFiles
+from headwater.supply import Supply
 
 # A site that stops in the middle of a file leaves all of it to be trained again.
 FEWEST_FILES = 32
-PROBED_FILES = 8
 TURN_OFF = "pass data=False to HeadwaterCallback"
-# The parts of a stream of the package `datasets` that treat each file by itself.
-BY_FILE = {
-    *("", "Arrow", "RebatchedArrow", "SelectColumns", "VerticallyConcatenatedMultiSources"),
-    *("Mapped", "Filtered", "Formatted", "BufferShuffled"),
-}
 
 
 class Feed:
     """Stands in for a loader's sampler, or for its stream. Only the training loop gets the run's
     samples from it. Any other reader, such as a callback that shows a batch, gets the original's.
+
+    A batch of the loop's has `each` of the things that the supply counts.
     """
 
-    def __init__(self, original: Any, supply: Supply, read: Callable[[], Iterator[Any]]) -> None:
-        self._original, self._supply, self._read = original, supply, read
+    def __init__(
+        self, original: Any, supply: Supply, read: Callable[[], Iterator[Any]], each: int = 1
+    ) -> None:
+        self._original, self._supply, self._read, self._each = original, supply, read, each
+        self._received_at: int | None = None  # The site's steps then.
         self._is_for_step = self._has_begun = self.has_one_iterator = False
 
     def __iter__(self) -> Iterator[Any]:
@@ -48,7 +48,8 @@ class Feed:
 
     @contextmanager
     def for_step(self) -> Iterator[None]:
-        self._note_skip()
+        if self._received_at == self._supply.site._steps:  # No step has followed those batches.
+            self._supply.on_skipped_step()
         self._is_for_step = self._has_begun = True
         try:
             yield
@@ -56,10 +57,8 @@ class Feed:
             self._is_for_step = False
 
     def receive(self, batches: int) -> None:
-        self._supply.receive(batches)
-
-    def _note_skip(self) -> None:
-        self._supply.on_skipped_step()  # No step has followed what the loop still has.
+        self._received_at = self._supply.site._steps
+        self._supply.receive_next(batches * self._each)
 
 
 class RowFeed(Feed):
@@ -69,38 +68,6 @@ class RowFeed(Feed):
 
 class FileFeed(Feed, IterableDataset[Any]):
     """Accelerate reads a batch ahead, so a row counts only once the loop has it."""
-
-    def __init__(
-        self,
-        original: Any,
-        supply: Supply,
-        read: Callable[[int], Iterable[object]],
-        size: int,
-        at_once: int,
-    ) -> None:
-        super().__init__(original, supply, self._rows)
-        self._size = size
-        self._received_at: int | None = None  # The site's steps then.
-        self._ended: list[Taken] = []
-        self._ahead: deque[tuple[object, list[Taken]]] = deque()  # With the files that each ends.
-        self._stream = Stream(supply, (0, 1), read, 1, at_once, self._ended.append)
-
-    def receive(self, batches: int) -> None:
-        self._received_at = self._supply.site._steps if batches else None
-        for _ in range(min(batches * self._size, len(self._ahead))):
-            for taken in self._ahead.popleft()[1]:
-                taken.receive()
-
-    def _note_skip(self) -> None:
-        if self._received_at == self._supply.site._steps:
-            super()._note_skip()
-
-    def _rows(self) -> Iterator[object]:
-        yield from [row for row, _ in self._ahead]  # The last epoch's loader had them ready.
-        for (row,) in self._stream:
-            self._ahead.append((row, self._ended.copy()))
-            self._ended.clear()
-            yield row
 
 
 class LeasedLoader:
@@ -118,7 +85,10 @@ class LeasedLoader:
             found: Data | str = self._files(data) if is_stream else self._rows(data)
         except HeadwaterError as error:
             found = str(error)
-        if any(each != found for each in site._ranks.gather(found)):
+        of_ranks = site._ranks.gather(found)
+        if self._alone:
+            found = of_ranks[0]
+        elif any(each != found for each in of_ranks):
             found = "this site's ranks have different data"
         self.is_leased = isinstance(found, Data)
         if isinstance(found, Data):
@@ -159,10 +129,9 @@ class LeasedLoader:
             raise HeadwaterError("dataloader_in_order is off")
         if given and given.size != len(rows):
             raise HeadwaterError(f"the training set has {len(rows)} rows, not {given.size}")
-        block = 1 if is_random else len(rows)
-        return given or Data("train", len(rows), content=self._digest(), passes=None, block=block)
+        return given or _endless(len(rows), self._digest(), block=1 if is_random else len(rows))
 
-    def _digest(self) -> bytes:
+    def _digest(self) -> Content:
         loader, rows = self._loader, self._loader.dataset
         if not loader.num_workers:
             return digest_of_rows(rows.__getitem__, len(rows))
@@ -178,7 +147,7 @@ class LeasedLoader:
         def indices() -> Iterator[int]:
             if len(self._loader.dataset) != data.size:
                 raise HeadwaterError(f"the training set has changed its length; {TURN_OFF}")
-            supply.give_back(received=False)  # The last epoch's loader had them ready.
+            supply.return_ahead()  # The last epoch's loader had them ready.
             while taken := supply.take(may_wait=False):
                 yield from taken.indices.tolist()
 
@@ -187,45 +156,46 @@ class LeasedLoader:
         self._replace(self._batcher, sampler=self._feed)
 
     def _files(self, given: Data | None) -> Data:
-        stream = self._loader.dataset
-        parts = [x for x in streams_in(stream, set()) if type(x).__name__.endswith("Iterable")]
-        kinds = {type(x).__name__.removesuffix("Iterable").removesuffix("Examples") for x in parts}
-        is_whole = type(stream).__module__.startswith("datasets.") and not stream._distributed
-        if not (is_whole and kinds <= BY_FILE) or any(map(picks_by_position, parts)):
-            raise HeadwaterError("the stream can't be read file by file")
+        files = StreamFiles(self._loader.dataset)
         if self._site._ranks.count > 1 and not self._alone:
             raise HeadwaterError("dispatch_batches is off")
-        if given and given.size != stream.num_shards:
-            raise HeadwaterError(f"the stream has {stream.num_shards} files, not {given.size}")
+        if given and given.size != files.count:
+            raise HeadwaterError(f"the stream has {files.count} files, not {given.size}")
         if given:
-            return given
-        if stream.num_shards < FEWEST_FILES:
+            outline = given.content or given.name.encode(errors="replace")
+            return dataclasses.replace(given, likeness=Likeness(outline, ()))
+        if files.count < FEWEST_FILES:
             raise HeadwaterError(f"the stream has fewer than {FEWEST_FILES} files")
-
-        def first_row(probe: int) -> object:
-            file = stream.shard(stream.num_shards, probe * stream.num_shards // PROBED_FILES)
-            return next(iter(file), None)
-
-        content = digest_of_rows(first_row, PROBED_FILES)
-        if content == digest_of_rows(lambda _: None, PROBED_FILES):
-            raise HeadwaterError("the stream's files seem to be empty")
-        return Data("train", stream.num_shards, content=content, passes=None)
+        files.check_tails()
+        return _endless(files.count, files.content())
 
     def _lease_files(self, data: Data) -> None:
         stream, workers = self._loader.dataset, self._loader.num_workers
+        source = StreamFiles(stream)
 
         def read(index: int) -> Iterable[object]:
-            file = stream.shard(stream.num_shards, index)
+            # A set that was stored in format 4 has no likeness, and counts the files as shuffled.
+            file = source.file(source.order[index] if files.has_likeness else index)
             file.set_epoch(self._site.seed + self._site.progress.steps)  # For its shuffle buffer.
             chunks = DataLoader(file, 256, num_workers=min(workers, 1), collate_fn=list)
             return itertools.chain.from_iterable(chunks)
 
-        supply = Supply(self._site, data, 1, by_files=True, alone=True)
+        files = Files(self._site, data, read, 1, at_once=max(workers, 1), alone=True)
+
+        def rows() -> Iterator[object]:
+            files.return_rows_ahead()  # The last epoch's loader had them ready.
+            while taken := files.take_rows():
+                yield from taken
+
         size = self._loader.batch_size * self._dispatched
-        self._feed = FileFeed(stream, supply, read, size, at_once=max(workers, 1))
+        self._feed = FileFeed(stream, files, rows, size)
         self._replace(self._loader, dataset=self._feed, num_workers=0)
 
     def _replace(self, holder: object, **attributes: object) -> None:
         """A DataLoader refuses a plain assignment."""
         self._undo.callback(vars(holder).update, {key: vars(holder)[key] for key in attributes})
         vars(holder).update(attributes)
+
+
+def _endless(size: int, content: Content, block: int = 1) -> Data:
+    return Data("train", size, content=content[0], likeness=content[1], passes=None, block=block)

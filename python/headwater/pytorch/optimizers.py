@@ -33,6 +33,7 @@ class Follower(Protocol):
     def before_step(self, optimizer: Optimizer) -> None: ...
     def before_writing(self, optimizer: Optimizer) -> None: ...
     def after_step(self, optimizer: Optimizer) -> None: ...
+    def after_skipped_step(self) -> None: ...
 
 
 @dataclass
@@ -78,6 +79,15 @@ class Optimizers:
     @property
     def followed(self) -> list[Optimizer]:
         return list(self._order)
+
+    @property
+    def turn(self) -> int:
+        """It grows with each step of any of them."""
+        return self._turn
+
+    def after_scaled_step(self, turn_before: int) -> None:
+        if self._turn == turn_before and (follower := _listeners.get(self)):
+            follower.after_skipped_step()
 
     def listen(self, follower: Follower) -> None:
         _hook_all_optimizers()
@@ -228,6 +238,11 @@ def _hook_all_optimizers() -> None:
     register_optimizer_step_post_hook(_uncompiled(_after_step))
 
 
+def concerned_by(optimizer: Optimizer) -> list[Optimizers]:
+    parts = _parts_of(optimizer) or [optimizer]
+    return [each for each in _listeners.copy() if any(map(each.concerns, parts))]
+
+
 def _followers_of(optimizer: Optimizer) -> list[Follower]:
     return [follower for each, follower in _listeners.copy().items() if each.concerns(optimizer)]
 
@@ -283,6 +298,6 @@ def _innermost(optimizer: object) -> list[Optimizer]:
     return [optimizer]
 
 
-def _parts_of(optimizer: object) -> list[object]:
+def _parts_of(optimizer: object) -> list[Any]:
     parts = getattr(optimizer, "__dict__", {}).get("optimizers")
     return list(parts) if isinstance(parts, list | tuple) else []

@@ -37,6 +37,7 @@ from headwater.pytorch.own_weights import OwnWeights
 from headwater.pytorch.ranks import Ranks, Vote
 from headwater.pytorch.safeguards import Masters, UnseenSteps, check_replicas
 from headwater.pytorch.samples import Values
+from headwater.pytorch.skips import follow_scalers, follow_skips
 from headwater.pytorch.tensors import Inventory, ModelTensor, Parts, Patterns, Role
 from headwater.pytorch.uneven import UnevenInputs
 from headwater.pytorch.zeros import MaskedZeros
@@ -305,7 +306,7 @@ class TorchSite(Site):
             self._unreported += [tokens] * has_trained
             return
         if not agreed.has_trained:
-            self._skip_batches()
+            self.after_skipped_step()
             return
         if not edits.end_step(agreed.change, agreed.echo, self._run_is_new):
             self._put_back()  # The step goes too, since its gradient was that of other weights.
@@ -326,7 +327,7 @@ class TorchSite(Site):
         # Buffers pass through the host, which has to wait for them anyway.
         edits.begin_step(may_trust=bool(self._memory.on_device and not self._memory.slots))
 
-    def _skip_batches(self) -> None:
+    def after_skipped_step(self) -> None:
         for supply in self._supplies.copy():
             supply.on_skipped_step()
 
@@ -431,7 +432,7 @@ class TorchSite(Site):
     def _put_back(self) -> None:
         self._dropped_after = self._steps
         self._unreported.clear()
-        self._skip_batches()
+        self.after_skipped_step()
         self._decay.take()
         self._release(was_load=True)
         self._memory.push()
@@ -663,4 +664,7 @@ def join(
             inventory, ranks, lambda: TorchSite(inventory, optimizers, ranks, settings, zero)
         )
     site.tokens_per_step, site.unit = tokens_per_step, unit
+    follow_scalers()
+    for each in zero.optimizers:
+        follow_skips(each, optimizers)
     return site

@@ -7,6 +7,7 @@
 #include "cli/data_report.h"
 #include "cli/hub_finder.h"
 #include "cli/output.h"
+#include "data/order.h"
 
 namespace headwater {
 namespace {
@@ -14,6 +15,8 @@ namespace {
 constexpr Duration kPoll = std::chrono::milliseconds(100);
 // So many fit in a question, whatever their numbers.
 constexpr std::size_t kRangesAtOnce = 200;
+// Repeats that are in no pass lie scattered in a pass, and the ledger keeps a range for each.
+constexpr std::uint64_t kMostScattered = 4096;
 
 struct Arguments : ReaderArguments {
   bool json = false;
@@ -162,6 +165,43 @@ Status Bar(Desk& desk, std::uint32_t set, data::Ranges left, bool by_index, doub
   }
 }
 
+// By set, the places of which those versions may hold any part.
+Result<std::map<std::uint32_t, data::Ranges>> PlacesIn(Desk& desk, std::uint64_t first,
+                                                       std::uint64_t last) {
+  std::map<std::uint32_t, data::Ranges> found;
+  HW_TRY(desk.ReadRows(first, last, [&found](const proto::DataAnswer::Row& row) {
+    data::Ranges places = data::Ranges(row.places()).Without(data::Ranges(row.earlier()));
+    for (const data::Coded* more : {&row.parts(), &row.doubted(), &row.repeats()})
+      places.Add(data::Ranges(*more));
+    if (!places.empty()) found[row.set()].Add(places);
+  }));
+  proto::DataQuery query;
+  query.set_last_version(last);
+  const auto answer = desk.Ask(query);
+  HW_TRY(answer);
+  const data::Positions then(answer->state());
+  for (auto& [number, places] : found) {
+    const data::SetPositions& set = then.sets().at(number);
+    const data::Ranges outside =
+        places.Take(data::Ranges(data::Span{data::kOutside, data::kNoEnd}));
+    if (outside.count() > kMostScattered) {
+      fmt::print(
+          "{} repeats of set {} are in no pass, and aren't barred. Use --samples for those.\n",
+          outside.count(), number);
+      continue;
+    }
+    const data::Order order(set.spec);
+    const std::uint64_t pass = std::min(set.PassesOver(), set.spec.passes() - 1);
+    for (const data::Span& span : outside) {
+      for (std::uint64_t place = span.first; place < span.end; ++place) {
+        const std::uint64_t own = order.PlaceOf(pass, order.SampleAt(place));
+        places.Add(data::Span{own, own + 1});
+      }
+    }
+  }
+  return found;
+}
+
 Status RunSkip(const Arguments& arguments) {
   const bool by_index = !arguments.samples.empty();
   if (!by_index && !arguments.first_version)
@@ -182,11 +222,12 @@ Status RunSkip(const Arguments& arguments) {
     barred[*named].Add(*span);
   }
   if (arguments.first_version && arguments.last_version) {
-    const auto take = [&](const proto::DataAnswer::Row& row) {
-      if (!row.places().empty() && (arguments.set.empty() || row.set() == *named))
-        barred[row.set()].Add(data::Ranges(row.places()));
-    };
-    HW_TRY((*desk)->ReadRows(*arguments.first_version, *arguments.last_version, take));
+    auto found = PlacesIn(**desk, *arguments.first_version, *arguments.last_version);
+    HW_TRY(found);
+    barred = *std::move(found);
+    std::erase_if(barred, [&](const auto& each) {
+      return each.second.empty() || (!arguments.set.empty() && each.first != *named);
+    });
   }
   if (barred.empty()) return Error{ErrorCode::kNotFound, "those versions have no such samples"};
   for (const auto& [set, ranges] : barred) {

@@ -5,19 +5,27 @@
 
 namespace headwater {
 
-bool LongBatches::End(std::uint64_t batch, const data::Trained& places) {
+void LongBatches::Long::List(bool data::Trained::Part::*as, data::Trained& work) const {
+  for (const auto& [key, spans] : places) {
+    data::Trained::Part& part = work.parts[key][reading];
+    part.places = data::Ranges(spans);
+    part.*as = true;
+  }
+}
+
+bool LongBatches::End(std::uint64_t batch) {
   const auto found = batches_.find(batch);
   if (found == batches_.end()) return false;
   found->second.stage = Stage::kInLastStep;
-  found->second.places = places;
   return true;
 }
 
-void LongBatches::OnStep(bool has_tokens) {
+void LongBatches::OnStep(bool has_tokens, data::Trained& work) {
   if (has_tokens) in_newest_step_ = Has(Stage::kOpen) || Has(Stage::kInLastStep);
   for (auto& [id, batch] : batches_) {
     if (batch.stage == Stage::kEnded) continue;
     batch.in_work |= has_tokens;
+    if (has_tokens) batch.List(&data::Trained::Part::is_in_work, work);
     if (batch.stage == Stage::kOpen) continue;
     batch.stage = Stage::kEnded;
     batch.is_lost |= !has_tokens;
@@ -31,18 +39,21 @@ void LongBatches::OnWorkDropped() {
   DropLost();
 }
 
-data::Trained LongBatches::OnSeal(std::uint64_t update) {
+void LongBatches::OnSeal(std::uint64_t update, data::Trained& work) {
   in_newest_step_ = false;
-  data::Trained named;
-  std::erase_if(batches_, [&named](const auto& each) {
+  std::erase_if(batches_, [&work](const auto& each) {
     const bool is_named = each.second.stage == Stage::kEnded && each.second.unjudged.empty();
-    if (is_named) data::Add(each.second.places, named);
+    if (is_named) each.second.List(&data::Trained::Part::is_whole, work);
     return is_named;
   });
   for (auto& [id, batch] : batches_) {
     if (std::exchange(batch.in_work, false)) batch.unjudged.Add(data::Span{update, update + 1});
   }
-  return named;
+}
+
+void LongBatches::OnSpoiled(std::uint64_t update) {
+  for (auto& [id, batch] : batches_) batch.is_spoiled |= batch.unjudged.Has(update);
+  OnFate({update, update + 1}, /*applied=*/false);
 }
 
 void LongBatches::OnFate(data::Span updates, bool applied) {
@@ -54,7 +65,8 @@ void LongBatches::OnFate(data::Span updates, bool applied) {
 }
 
 void LongBatches::OnEnding() {
-  if (!in_newest_step_ && !Has(Stage::kOpen)) batches_.clear();
+  if (in_newest_step_) return;
+  std::erase_if(batches_, [](const auto& each) { return each.second.stage == Stage::kEnded; });
 }
 
 bool LongBatches::AwaitsVerdicts() const {
@@ -63,11 +75,7 @@ bool LongBatches::AwaitsVerdicts() const {
   });
 }
 
-bool LongBatches::IsLastWork() const {
-  return (in_newest_step_ || Has(Stage::kInLastStep)) && !Has(Stage::kOpen);
-}
-
-void LongBatches::AddEnded(data::Trained& places) const {
+void LongBatches::AddHeld(data::Places& places) const {
   for (const auto& [id, batch] : batches_) data::Add(batch.places, places);
 }
 
@@ -77,8 +85,10 @@ bool LongBatches::Has(Stage stage) const {
 }
 
 void LongBatches::DropLost() {
-  std::erase_if(batches_, [](const auto& each) {
-    return each.second.is_lost && each.second.stage == Stage::kEnded;
+  std::erase_if(batches_, [this](const auto& each) {
+    const bool is_dropped = each.second.is_lost && each.second.stage == Stage::kEnded;
+    if (is_dropped && each.second.is_spoiled) spoiled_.push_back(each.second.places);
+    return is_dropped;
   });
 }
 

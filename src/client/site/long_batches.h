@@ -1,10 +1,12 @@
-// Batches that many steps train, such as a stream's files. An update names one only when all
-// earlier updates with a part of it are applied. If any part is lost, no update names it, so the
-// hub hands it out again. A pure state machine.
+// Batches that many steps train, such as a stream's files. Each update lists those that it may have
+// a part of. It calls one whole only when all earlier updates with a part of it are applied. If any
+// part is lost, no update does, so the batch is handed out again. A pure state machine.
 #pragma once
 
 #include <cstdint>
 #include <map>
+#include <utility>
+#include <vector>
 
 #include "data/trained.h"
 
@@ -12,40 +14,52 @@ namespace headwater {
 
 class LongBatches {
  public:
-  void Begin(std::uint64_t batch) { batches_[batch]; }
+  // No other go at these places, at any site, has the number `reading`.
+  void Begin(std::uint64_t batch, std::uint64_t reading, const data::Places& places) {
+    batches_.try_emplace(batch, Long{.reading = reading, .places = places});
+  }
   void Forget(std::uint64_t batch) { batches_.erase(batch); }
   // The next step has the batch's last part. False if the batch was never begun.
-  bool End(std::uint64_t batch, const data::Trained& places);
+  bool End(std::uint64_t batch);
 
-  void OnStep(bool has_tokens);
+  void OnStep(bool has_tokens, data::Trained& work);
   // A restore drops work too, and may have undone parts that were applied.
   void OnWorkDropped();
-  // Returns the places that this update names.
-  data::Trained OnSeal(std::uint64_t update);
+  void OnSeal(std::uint64_t update, data::Trained& work);
+  void OnSpoiled(std::uint64_t update);
   void OnFate(data::Span updates, bool applied);
-  // The data has run out. Gives up those that no update will follow.
+  // The loop has no batch left, and the data has run out. Gives up those that no update will
+  // follow.
   void OnEnding();
+  // Those that have ended, and had a part in a spoiled update.
+  std::vector<data::Places> TakeSpoiled() { return std::exchange(spoiled_, {}); }
 
+  [[nodiscard]] bool has(std::uint64_t batch) const { return batches_.contains(batch); }
   // Whether an update that is sealed with the next step can't name all that have ended.
   [[nodiscard]] bool AwaitsVerdicts() const;
-  // Whether none is open, so that no later update may come to name them.
-  [[nodiscard]] bool IsLastWork() const;
-  void AddEnded(data::Trained& places) const;
+  // Whether the open work ends with a part of one.
+  [[nodiscard]] bool IsInLastStep() const { return in_newest_step_ || Has(Stage::kInLastStep); }
+  void AddHeld(data::Places& places) const;
 
  private:
   enum class Stage { kOpen, kInLastStep, kEnded };
   struct Long {
+    std::uint64_t reading = 0;
+    data::Places places;
     Stage stage = Stage::kOpen;
     bool in_work = false;
     bool is_lost = false;
+    bool is_spoiled = false;
     data::Ranges unjudged;  // Updates.
-    data::Trained places;
+
+    void List(bool data::Trained::Part::*as, data::Trained& work) const;
   };
 
   [[nodiscard]] bool Has(Stage stage) const;
   void DropLost();
 
   std::map<std::uint64_t, Long> batches_;
+  std::vector<data::Places> spoiled_;
   bool in_newest_step_ = false;  // Of the open work.
 };
 

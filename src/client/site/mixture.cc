@@ -51,6 +51,10 @@ Result<proto::DataSet> SpecOf(const DataSet& set) {
   spec.set_seed(set.seed);
   spec.set_block(set.block);
   spec.set_passes(set.passes == 0 && set.size > 0 ? data::MostPasses(set.size) : set.passes);
+  if (!set.likeness.outline.empty()) {
+    spec.set_outline(DigestOf(AsBytes(set.likeness.outline)).low);
+    spec.mutable_sketch()->Add(set.likeness.sketch.begin(), set.likeness.sketch.end());
+  }
   HW_TRY(data::CheckSet(spec));
   return spec;
 }
@@ -78,11 +82,28 @@ Result<Mixture> Mixture::Open(const DataOptions& options, Stock& stock) {
           ErrorCode::kInvalid,
           fmt::format("data set {} has the content and size of an earlier one", specs.size())};
     }
-    mixture.parts_.push_back({spec->key(), set.weights});
+    mixture.parts_.push_back({spec->key(), spec->passes(), set.weights});
     specs.push_back(*spec);
   }
   for (const proto::DataSet& spec : specs) stock.Open(spec);
   return mixture;
+}
+
+void Mixture::Adopt(Stock& stock) {
+  for (Part& part : parts_) {
+    const proto::DataTerms& terms = stock.terms(part.key);
+    if (!terms.has_set() || terms.set().key() == part.key) continue;
+    proto::DataSet spec = terms.set();
+    spec.set_passes(part.passes);
+    stock.Close(std::exchange(part.key, spec.key()));
+    stock.Open(spec);
+  }
+}
+
+std::vector<std::uint64_t> Mixture::Keys() const {
+  std::vector<std::uint64_t> keys(parts_.size());
+  std::ranges::transform(parts_, keys.begin(), &Part::key);
+  return keys;
 }
 
 std::vector<Mixture::Quota> Mixture::Plan(Stock& stock, double steps) const {
@@ -132,7 +153,8 @@ bool Mixture::Covers(const Stock& stock, const std::vector<Quota>& quotas) const
   return true;
 }
 
-Result<bool> Mixture::IsReady(Stock& stock, double steps) const {
+Result<bool> Mixture::IsReady(Stock& stock, double steps) {
+  Adopt(stock);
   for (const Part& part : parts_) {
     const std::string& refusal = stock.terms(part.key).refusal();
     if (!refusal.empty()) return Error{ErrorCode::kRefused, refusal};
@@ -143,11 +165,13 @@ Result<bool> Mixture::IsReady(Stock& stock, double steps) const {
 Batch Mixture::Take(Stock& stock, double steps) {
   Batch batch;
   if (closed_) return batch;
+  Adopt(stock);
   const std::vector<Quota> quotas = Plan(stock, steps);
   if (!Covers(stock, quotas)) return batch;
+  std::vector<double> added;
   for (std::uint32_t at = 0; at < parts_.size(); ++at) {
     stock.Draw(parts_[at].key, at, quotas[at].samples, batch);
-    parts_[at].owed = quotas[at].owed;
+    added.push_back(quotas[at].owed - std::exchange(parts_[at].owed, quotas[at].owed));
   }
   for (std::uint32_t at = 0; at < parts_.size() && batch.samples.size() < batch_; ++at) {
     if (quotas[at].gives) stock.Draw(parts_[at].key, at, batch_ - batch.samples.size(), batch);
@@ -156,8 +180,9 @@ Batch Mixture::Take(Stock& stock, double steps) {
     batch.supply = Supply::kReady;
     if (const std::uint32_t at = batch.samples.front().set; batch.samples.size() < least_)
       stock.Draw(parts_[at].key, at, least_ - batch.samples.size(), batch, /*fills=*/true);
-    std::erase_if(taken_, [&](std::uint64_t id) { return !stock.has_batch(id); });
-    taken_.insert(batch.id);
+    std::erase_if(taken_, [&](const auto& each) { return !stock.has_batch(each.first); });
+    taken_[batch.id] = std::move(added);
+    stock.Mix(batch.id, Keys());
   } else if (std::ranges::all_of(parts_, [&](const Part& part) {
                return WeightAt(part.weights, steps) == 0 ||
                       stock.OutlookOf(part.key) == Outlook::kDone;
@@ -165,14 +190,22 @@ Batch Mixture::Take(Stock& stock, double steps) {
     batch.supply = Supply::kDone;
   } else if (std::ranges::none_of(quotas, &Quota::gives)) {
     batch.supply = Supply::kEnding;
-    stock.OnEnding();
+    stock.OnEnding(Keys());
+    if (std::ranges::any_of(Plan(stock, steps), &Quota::gives)) batch.supply = Supply::kWait;
   }
   return batch;
 }
 
+void Mixture::GiveBack(Stock& stock, std::uint64_t batch) {
+  if (const auto added = taken_.extract(batch); added && stock.has_batch(batch)) {
+    for (std::size_t at = 0; at < parts_.size(); ++at) parts_[at].owed -= added.mapped()[at];
+  }
+  stock.GiveBack(batch);
+}
+
 void Mixture::Close(Stock& stock) {
   if (std::exchange(closed_, true)) return;
-  for (const std::uint64_t batch : std::exchange(taken_, {})) stock.GiveBack(batch);
+  for (const auto& [batch, added] : std::exchange(taken_, {})) stock.GiveBack(batch);
   for (const Part& part : parts_) stock.Close(part.key);
 }
 

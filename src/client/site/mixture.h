@@ -2,7 +2,7 @@
 #pragma once
 
 #include <cstdint>
-#include <set>
+#include <map>
 #include <vector>
 
 #include "client/site/stock.h"
@@ -16,15 +16,18 @@ class Mixture {
   static Result<Mixture> Open(const DataOptions& options, Stock& stock);
 
   // Whether Take would not wait for the network. Fails if the run refuses one of the sets.
-  Result<bool> IsReady(Stock& stock, double steps) const;
+  Result<bool> IsReady(Stock& stock, double steps);
   // As in Sampler.
   Batch Take(Stock& stock, double steps);
+  void GiveBack(Stock& stock, std::uint64_t batch);
   void Close(Stock& stock);
   [[nodiscard]] std::vector<std::uint64_t> PassesDone(const Stock& stock) const;
+  [[nodiscard]] std::vector<std::uint64_t> Keys() const;
 
  private:
   struct Part {
     std::uint64_t key = 0;
+    std::uint64_t passes = 0;
     std::vector<DataWeight> weights;
     double owed = 0;  // Samples, from the rounding of earlier batches.
   };
@@ -34,6 +37,8 @@ class Mixture {
     double owed = 0;
   };
 
+  // Takes up the run's set in place of each that is only alike.
+  void Adopt(Stock& stock);
   // For the next batch. It also tells the stock what is wanted.
   std::vector<Quota> Plan(Stock& stock, double steps) const;
   [[nodiscard]] bool Covers(const Stock& stock, const std::vector<Quota>& quotas) const;
@@ -41,7 +46,8 @@ class Mixture {
   std::uint64_t batch_ = 0;
   std::uint64_t least_ = 0;
   std::vector<Part> parts_;
-  std::set<std::uint64_t> taken_;  // The batches that may still be unused.
+  // The batches that may still be unused, with what each added to every part's `owed`.
+  std::map<std::uint64_t, std::vector<double>> taken_;
   bool closed_ = false;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/convert.h"
+#include "base/spoiled.h"
 #include "config/config.h"
 
 namespace headwater {
@@ -235,6 +236,7 @@ void Session::TakeReceipt(const proto::Receipt& receipt) {
   if (last == updates_) newest_news_.set_refusal(receipt.refusal());
   if (last + 1 == updates_ && earlier_news_) earlier_news_->set_refusal(receipt.refusal());
   if (!receipt.has_delta()) last_refused_ = std::max(last_refused_, last);
+  if (WasSpoiled(receipt.refusal())) stock_.OnSpoiled(receipt.first_update());
   if (last == updates_) untaken_.reset();
   fates_.OnReceipt(receipt);
 }

@@ -304,9 +304,9 @@ class TrainingSite final : public Site {
   }
 
   [[nodiscard]] bool DelaysSeal(const View& view) const {
-    const LongBatches& files = view.session.stock().long_batches();
-    return files.AwaitsVerdicts() &&
-           (files.IsLastWork() || Clock::now() - awaited_none_at_ < kLongestSealDelay);
+    const Stock& stock = view.session.stock();
+    return stock.long_batches().AwaitsVerdicts() &&
+           (stock.IsLastWork() || Clock::now() - awaited_none_at_ < kLongestSealDelay);
   }
 
   [[nodiscard]] double TrainedSteps() const {

@@ -36,7 +36,15 @@ class SiteSampler final : public Sampler {
   }
 
   void GiveBack(std::uint64_t batch) override {
-    exchange_.WithStock([batch](Stock& stock, double) { stock.GiveBack(batch); });
+    exchange_.WithStock([&](Stock& stock, double) { mixture_.GiveBack(stock, batch); });
+  }
+
+  void Doubt(std::uint64_t batch) override {
+    exchange_.WithStock([batch](Stock& stock, double) { stock.Doubt(batch); });
+  }
+
+  std::vector<std::string> TakeWarnings() override {
+    return exchange_.WithStock([](Stock& stock, double) { return stock.TakeWarnings(); });
   }
 
   void Close() override {
@@ -45,6 +53,13 @@ class SiteSampler final : public Sampler {
 
   [[nodiscard]] std::vector<std::uint64_t> passes_done() const override {
     return exchange_.WithStock([this](Stock& stock, double) { return mixture_.PassesDone(stock); });
+  }
+
+  [[nodiscard]] bool has_likeness(std::uint32_t set) const override {
+    return exchange_.WithStock([&](Stock& stock, double) {
+      const std::vector<std::uint64_t> keys = mixture_.Keys();
+      return set < keys.size() && stock.terms(keys[set]).set().outline() != 0;
+    });
   }
 
  private:

@@ -15,10 +15,12 @@ namespace {
 constexpr std::uint64_t kMostPassedOver = std::uint64_t{1} << 20;
 // In a cut no update gets a fate. Older ones are then kept with the next, so claims stay cheap.
 constexpr std::size_t kMostUpdates = 64;
+// A loss scale begins too high, and halves with each skip. So a site that has yet to make its first
+// step gives up nothing until it has gone through its batches so often.
+constexpr std::uint64_t kMostEarlyTries = 32;
+constexpr std::size_t kMostWarnings = 100;  // For a loop that never takes them.
 
-data::Ranges InPasses(const data::Spans& places) {
-  return data::Ranges(places).Within(data::Span{0, data::kOutside});
-}
+using data::InPasses;
 
 }  // namespace
 
@@ -26,6 +28,12 @@ void Stock::Set::Sort() {
   std::ranges::stable_sort(unused, {},
                            [this](const data::Span& span) { return span.first / asked.size(); });
   for (const data::Span& span : std::exchange(unused, {})) data::Append(unused, span);
+}
+
+void Stock::Set::PutFirst(std::span<const data::Span> places) {
+  if (openings == 0 || places.empty()) return;
+  unused.insert(unused.begin(), places.begin(), places.end());
+  Sort();
 }
 
 void Stock::Open(const proto::DataSet& asked) {
@@ -42,6 +50,8 @@ void Stock::Close(std::uint64_t key) {
   Set& set = sets_.at(key);
   if (set.openings == 0 || --set.openings > 0) return;
   set.unused.clear();
+  set.waiting.clear();
+  suspects_.Forget(key);
   set.share = 0;
   hurries_ = true;
 }
@@ -66,7 +76,7 @@ Stock::Outlook Stock::OutlookOf(std::uint64_t key) const {
   const Set& set = sets_.at(key);
   if (!set.terms.has_set()) return Outlook::kUnknown;
   if (set.terms.ending() && set.terms.set().passes() >= set.asked.passes()) {
-    return set.terms.passes_done() < set.terms.set().passes() ? Outlook::kEnding : Outlook::kDone;
+    return set.terms.is_over() ? Outlook::kDone : Outlook::kEnding;
   }
   return connected_ && !set.cut_off ? Outlook::kFlowing : Outlook::kCutOff;
 }
@@ -102,6 +112,10 @@ void Stock::Draw(std::uint64_t key, std::uint32_t number, std::uint64_t count, B
   batches_[batch.id].samples += drawn;
 }
 
+void Stock::Mix(std::uint64_t batch, std::vector<std::uint64_t> keys) {
+  batches_.at(batch).mixed = std::move(keys);
+}
+
 Status Stock::Use(std::uint64_t batch) {
   if (batch == 0) return {};
   const auto drawn = batches_.extract(batch);
@@ -111,63 +125,139 @@ Status Stock::Use(std::uint64_t batch) {
                              "goes into one step",
                              batch)};
   }
-  if (!long_.End(batch, drawn.mapped().places)) data::Add(drawn.mapped().places, step_.places);
+  if (!long_.End(batch)) data::Add(drawn.mapped().places, step_.places);
   step_.samples += drawn.mapped().samples;
   return {};
 }
 
 void Stock::Begin(std::uint64_t batch) {
-  if (has_batch(batch)) long_.Begin(batch);
+  if (has_batch(batch)) long_.Begin(batch, SeedOf({seed_, batch}) | 1U, batches_[batch].places);
 }
 
 void Stock::PassOver(std::uint64_t batch) {
   const auto drawn = batches_.extract(batch);
   if (!drawn) return;
   long_.Forget(batch);
-  for (const auto& [key, spans] : drawn.mapped().places) sets_.at(key).barred.Add(InPasses(spans));
-  hurries_ = true;
+  Fail(drawn.mapped().places);
 }
 
 void Stock::GiveBack(std::uint64_t batch) {
   long_.Forget(batch);  // Also after Use, if its last step is then skipped.
   const auto drawn = batches_.extract(batch);
   if (!drawn) return;
-  for (const auto& [key, spans] : drawn.mapped().places) {
+  for (const auto& [key, spans] : drawn.mapped().places) sets_.at(key).PutFirst(InPasses(spans));
+}
+
+void Stock::Doubt(std::uint64_t batch) {
+  if (has_batch(batch)) data::Add(batches_[batch].places, doubted_);
+}
+
+void Stock::Fail(const data::Places& places) {
+  const bool may_give_up = has_stepped_ || early_tries_ >= kMostEarlyTries;
+  for (const auto& [key, spans] : places) {
     Set& set = sets_.at(key);
     if (set.openings == 0) continue;
-    const data::Ranges places = InPasses(spans);
-    set.unused.insert(set.unused.begin(), places.begin(), places.end());
-    set.Sort();
+    data::Ranges left = InPasses(spans);
+    if (may_give_up) GiveUp(set, left.Take(set.tried), "it was skipped, empty or unusable twice");
+    set.tried.Add(left);
+    for (const data::Span& span : left) data::Append(set.waiting, span);
   }
 }
 
+void Stock::GiveUp(Set& set, const data::Ranges& places, std::string_view why) {
+  if (places.empty()) return;
+  set.tried.Remove(places);
+  set.failed.Add(places);
+  hurries_ = true;
+  if (warnings_.size() >= kMostWarnings) return;
+  warnings_.push_back(fmt::format(
+      "this site gives up on sample {} of {:?}{}, since {}. Unless another site trains it, "
+      "`headwater data` lists it as failed, and its pass isn't done",
+      data::Order(set.terms.set()).SampleAt(places.begin()->first), set.asked.name(),
+      places.count() > 1 ? " and its batch" : "", why));
+}
+
+void Stock::FailSpoiledLongBatches() {
+  for (const data::Places& places : long_.TakeSpoiled()) Fail(places);
+}
+
+void Stock::TrySuspects() {
+  if (suspects_.empty() || first_clean_update_ == UINT64_MAX) return;
+  data::Places in_hand = Used();
+  for (const auto& [key, set] : sets_) data::Add({{key, set.unused}}, in_hand);
+  for (const auto& [key, places] : suspects_.NextTrial(in_hand)) sets_.at(key).PutFirst(places);
+}
+
 void Stock::OnStep(bool has_tokens) {
-  long_.OnStep(has_tokens);
   const Drawn step = std::exchange(step_, {});
-  if (!has_tokens || step.samples == 0) return;
-  step_samples_ = step.samples;
-  data::Add(step.places, work_);
+  if (has_tokens) {
+    has_stepped_ = true;
+    if (step.samples > 0) step_samples_ = step.samples;
+    data::Add(step.places, work_.places);
+    data::Add(std::exchange(doubted_, {}), work_.doubted);
+    for (auto& [key, set] : sets_) set.PutFirst(std::exchange(set.waiting, {}));
+  }
+  long_.OnStep(has_tokens, work_);
+  FailSpoiledLongBatches();
+  for (const auto& [id, batch] : batches_) {
+    if (!long_.has(id)) continue;
+    for (const std::uint64_t key : batch.mixed) ++sets_.at(key).asks;
+  }
 }
 
 void Stock::OnWorkDropped() {
   work_.clear();
   long_.OnWorkDropped();
+  first_clean_update_ = last_update_ + 1;
+}
+
+void Stock::OnEnding(const std::vector<std::uint64_t>& keys) {
+  for (const auto& [id, batch] : batches_) {
+    if (batch.mixed == keys) return;  // A step is yet to come.
+  }
+  long_.OnEnding();
+  for (const std::uint64_t key : keys) {
+    Set& set = sets_.at(key);
+    early_tries_ += set.waiting.empty() ? 0 : 1;
+    set.PutFirst(std::exchange(set.waiting, {}));
+  }
+  TrySuspects();
 }
 
 google::protobuf::RepeatedPtrField<proto::Trained> Stock::OnSeal(std::uint64_t update) {
-  data::Add(long_.OnSeal(update), work_);
+  last_update_ = update;
+  long_.OnSeal(update, work_);
   if (work_.empty()) return {};
   if (updates_.size() == kMostUpdates) {
     const auto oldest = updates_.extract(updates_.begin());
     data::Add(oldest.mapped(), updates_.begin()->second);
   }
-  return data::Encode(updates_[update] = std::exchange(work_, {}));
+  updates_[update] = data::Finished(work_);
+  return data::Encode(std::exchange(work_, {}));
+}
+
+void Stock::OnSpoiled(std::uint64_t update) {
+  if (update < first_clean_update_ || !updates_.contains(update)) return;
+  first_clean_update_ = UINT64_MAX;
+  for (const auto& [key, places] : suspects_.OnSpoiled(updates_.extract(update).mapped()))
+    GiveUp(sets_.at(key), places, "each update with it was refused");
+  long_.OnSpoiled(update);
+  FailSpoiledLongBatches();
 }
 
 void Stock::OnFate(std::uint64_t first_update, std::uint64_t last_update, bool applied) {
   if (first_update > last_update) return;
   long_.OnFate({first_update, last_update + 1}, applied);
-  updates_.erase(updates_.lower_bound(first_update), updates_.upper_bound(last_update));
+  data::Places places;
+  for (auto each = updates_.lower_bound(first_update);
+       each != updates_.end() && each->first <= last_update; each = updates_.erase(each)) {
+    data::Add(each->second, places);
+  }
+  if (!applied) return;
+  for (const auto& [key, spans] : places) sets_.at(key).tried.Remove(data::Ranges(spans));
+  if (last_update < first_clean_update_) return;
+  suspects_.OnApplied();
+  TrySuspects();
 }
 
 void Stock::OnConnected(bool connected) {
@@ -183,6 +273,20 @@ void Stock::OnAllotment(const proto::DataAllotment& allotment) {
   if (found == sets_.end()) return;
   Set& set = found->second;
   if (allotment.has_terms()) {
+    const auto is_namesake = [&set](const auto& each) {
+      return each.second.asked.name() == set.asked.name() &&
+             each.second.asked.size() == set.asked.size();
+    };
+    // A site that has several such sets itself knows that they differ.
+    if (allotment.terms().has_namesake() && !set.terms.has_namesake() &&
+        std::ranges::count_if(sets_, is_namesake) == 1) {
+      warnings_.push_back(fmt::format(
+          "the run already has a data set {:?} of this size, with other content or in another "
+          "order, so this site trains its own. If the data is the same, that repeats it: give "
+          "every "
+          "site the same order, or name the set in place of its content",
+          set.asked.name()));
+    }
     set.terms = allotment.terms();
     if (!data::CheckSet(set.terms.set()).ok()) set.terms.clear_set();
     set.barred_samples = data::Ranges(set.terms.barred_samples());
@@ -190,6 +294,7 @@ void Stock::OnAllotment(const proto::DataAllotment& allotment) {
   set.cut_off = allotment.cut_off();
   const data::Ranges revoked(allotment.revoked());
   set.barred.Remove(revoked);
+  set.failed.Remove(revoked);
   for (const data::Span& span : std::exchange(set.unused, {})) {
     for (const data::Span& kept : data::Ranges(span).Without(revoked)) set.unused.push_back(kept);
   }
@@ -198,22 +303,36 @@ void Stock::OnAllotment(const proto::DataAllotment& allotment) {
   set.Sort();
 }
 
-std::optional<proto::DataClaim> Stock::Claim() {
-  if (sets_.empty() || !connected_) return std::nullopt;
-  data::Trained used = work_;
+data::Places Stock::Used() const {
+  data::Places used = work_.places;
   data::Add(step_.places, used);
-  long_.AddEnded(used);
+  long_.AddHeld(used);
+  suspects_.AddHeld(used);
+  for (const auto& [key, set] : sets_) {
+    if (!set.waiting.empty()) data::Add({{key, set.waiting}}, used);
+  }
   for (const auto& [update, places] : updates_) data::Add(places, used);
   for (const auto& [id, batch] : batches_) data::Add(batch.places, used);
+  return used;
+}
+
+std::optional<proto::DataClaim> Stock::Claim() {
+  if (sets_.empty() || !connected_) return std::nullopt;
+  data::Places used = Used();
   proto::DataClaim claim;
   claim.set_allotments(allotments_);
   for (auto& [key, set] : sets_) {
     if (set.openings == 0 && !used.contains(key)) continue;
     proto::DataClaim::Set& claimed = *claim.add_sets();
     *claimed.mutable_set() = set.asked;
-    *claimed.mutable_unused() = data::Encode(set.unused);
-    *claimed.mutable_used() = data::Encode(data::Ranges(used[key]));
+    // A trial counts as used. If the hub moved it to another site, the search would begin again.
+    data::Ranges open(set.unused);
+    data::Ranges held = open.Take(suspects_.TrialOf(key));
+    held.Add(data::Ranges(used[key]));
+    *claimed.mutable_unused() = data::Encode(open);
+    *claimed.mutable_used() = data::Encode(held);
     *claimed.mutable_barred() = data::Encode(set.barred);
+    *claimed.mutable_failed() = data::Encode(set.failed);
     claimed.set_step_samples(
         static_cast<float>(set.share * static_cast<double>(std::max(set.batch, step_samples_))));
     // A mixture rounds each set's part up or down.

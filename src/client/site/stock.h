@@ -5,9 +5,12 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <string>
 #include <utility>
+#include <vector>
 
 #include "client/site/long_batches.h"
+#include "client/site/suspects.h"
 #include "data/trained.h"
 #include "headwater/data.h"
 #include "proto/data.pb.h"
@@ -46,18 +49,28 @@ class Stock {
   // `number` is their DataSample::set. If it `fills`, repeats make up for any that it lacks.
   void Draw(std::uint64_t key, std::uint32_t number, std::uint64_t count, Batch& batch,
             bool fills = false);
+  // A step on a part of this batch counts as asking for these sets.
+  void Mix(std::uint64_t batch, std::vector<std::uint64_t> keys);
+  // These are as in Sampler.
   Status Use(std::uint64_t batch);
   void Begin(std::uint64_t batch);
   void PassOver(std::uint64_t batch);
   void GiveBack(std::uint64_t batch);
+  void Doubt(std::uint64_t batch);
+  std::vector<std::string> TakeWarnings() { return std::exchange(warnings_, {}); }
   [[nodiscard]] bool has_batch(std::uint64_t batch) const { return batches_.contains(batch); }
 
   // A step has ended. If it had no tokens, its batches are in no work.
   void OnStep(bool has_tokens);
   void OnWorkDropped();
-  void OnEnding() { long_.OnEnding(); }
+  // These sets have run out, so what has failed at this site is tried again at once.
+  void OnEnding(const std::vector<std::uint64_t>& keys);
+  // Whether the open work has the last part of a long batch, and no later update may come.
+  [[nodiscard]] bool IsLastWork() const { return long_.IsInLastStep() && batches_.empty(); }
   [[nodiscard]] const LongBatches& long_batches() const { return long_; }
   [[nodiscard]] google::protobuf::RepeatedPtrField<proto::Trained> OnSeal(std::uint64_t update);
+  // The hub has refused it for its values.
+  void OnSpoiled(std::uint64_t update);
   // The hub knows whether they were applied, or must be handed out again.
   void OnFate(std::uint64_t first_update, std::uint64_t last_update, bool applied);
 
@@ -75,10 +88,11 @@ class Stock {
     proto::DataTerms terms;
     data::Ranges barred_samples;
     bool cut_off = false;
-    // Earlier passes come first, and then what came first. So a sample that ruins its update, and
-    // comes back, doesn't ruin the very next one.
-    data::Spans unused;
-    data::Ranges barred;  // As in proto::DataClaim.
+    data::Spans unused;   // Earlier passes come first, and then what came first.
+    data::Ranges barred;  // These two are as in proto::DataClaim.
+    data::Ranges failed;
+    data::Ranges tried;   // They have been passed over once.
+    data::Spans waiting;  // Those of them that come again after the next step.
     std::uint64_t claimed_unused = 0;
     std::uint64_t next_repeat = 0;
     std::uint64_t batch = 0;
@@ -86,11 +100,20 @@ class Stock {
     std::uint64_t asks = 0;
 
     void Sort();
+    void PutFirst(std::span<const data::Span> places);
   };
   struct Drawn {
-    data::Trained places;
+    data::Places places;
     std::uint64_t samples = 0;
+    std::vector<std::uint64_t> mixed;
   };
+
+  void Fail(const data::Places& places);
+  void GiveUp(Set& set, const data::Ranges& places, std::string_view why);
+  void FailSpoiledLongBatches();
+  void TrySuspects();
+  // As in proto::DataClaim.
+  [[nodiscard]] data::Places Used() const;
 
   std::uint64_t seed_;
   bool connected_ = false;
@@ -103,8 +126,17 @@ class Stock {
   LongBatches long_;
   Drawn step_;
   std::uint64_t step_samples_ = 0;  // Of the last step that had any.
+  data::Places doubted_;            // They go with the next step that has tokens.
   data::Trained work_;
-  std::map<std::uint64_t, data::Trained> updates_;
+  std::map<std::uint64_t, data::Places> updates_;  // What each would make done.
+
+  Suspects suspects_;
+  std::uint64_t last_update_ = 0;
+  // Updates after a spoiled one are spoiled by it, until the work is dropped. They prove nothing.
+  std::uint64_t first_clean_update_ = 0;
+  bool has_stepped_ = false;
+  std::uint64_t early_tries_ = 0;  // Of all that had failed, with nothing else to train.
+  std::vector<std::string> warnings_;
 };
 
 }  // namespace headwater

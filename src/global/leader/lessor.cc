@@ -58,6 +58,7 @@ void Lessor::Amend(std::optional<proto::Manifest>& proposal, const data::Positio
   }
   const double least_s = kLeastLeaseS + kLeastLeasePeriods * period_s;
   for (const auto& [set, asks] : Listen(draft, now)) {
+    TakeFailures(draft, set, asks);
     Reclaim(draft, set, now - FromSeconds(least_s));
     Deal(draft, set, asks, least_s);
   }
@@ -105,6 +106,60 @@ std::map<std::uint32_t, std::vector<Lessor::Ask>> Lessor::Listen(Draft& draft, I
   return asks;
 }
 
+bool Lessor::IsOld(std::uint32_t set, const Ask& ask) const {
+  const auto change = changes_.find({set, ask.region});
+  return ask.index < (change == changes_.end() ? first_index_.value() : change->second.index);
+}
+
+void Lessor::TakeFailures(Draft& draft, std::uint32_t set, const std::vector<Ask>& asks) {
+  const data::SetPositions& positions = draft.positions.sets()[set];
+  const auto note_change = [&](const Ask& ask) {
+    draft.changes[{set, ask.region}] = {ledger_.size() + 1,
+                                        {ask.set->unused(0), ask.set->unused(1)}};
+  };
+  const auto retries = [&](const Ask& ask) { return ask.set->retries() && !IsOld(set, ask); };
+  if (std::ranges::any_of(asks, retries) && draft.positions.Retry(set)) {
+    draft.entry.add_retried(set);
+    draft.is_urgent = true;
+  }
+  auto& passed_on = passed_on_[set];
+  for (auto& [region, places] : passed_on) {
+    places.Remove(data::Span{0, positions.PassesOver() * positions.spec.size()});
+  }
+  std::vector<proto::DataLease> second_tries;
+  for (const Ask& ask : asks) {
+    if (IsOld(set, ask)) continue;
+    data::Ranges once = data::Ranges(ask.set->failed_once()).Within(positions.LeaseOf(ask.region));
+    data::Ranges failed(ask.set->failed_twice());
+    for (const auto& [region, places] : passed_on) {
+      if (region != ask.region) failed.Add(once.Take(places));
+    }
+    const auto other = std::ranges::find_if(asks, [&ask](const Ask& each) {
+      return each.region != ask.region && each.set->samples_s() > 0;
+    });
+    if (other == asks.end()) {
+      const auto will_try = [&ask](const Ask& each) {
+        return each.region != ask.region && each.set->has_loop();
+      };
+      if (std::ranges::none_of(asks, will_try)) failed.Add(once);
+    } else if (draft.Return(set, ask.region, data::Encode(once))) {
+      passed_on[ask.region].Add(once);
+      second_tries.push_back(LeaseOf(set, other->region, data::Encode(once)));
+      note_change(ask);
+      note_change(*other);
+    }
+    if (const auto lease = LeaseOf(set, ask.region, data::Encode(failed));
+        draft.positions.Fail(lease)) {
+      *draft.entry.add_failed() = lease;
+      note_change(ask);
+    }
+  }
+  for (const proto::DataLease& lease : second_tries)
+    draft.positions.Lease(*draft.entry.add_leased() = lease);
+  draft.is_urgent |=
+      positions.free.empty() && !(second_tries.empty() && draft.entry.failed().empty());
+}
+
 // A silent region may be training, and its work would then be repeats. So it keeps its lease until
 // the pass has nothing else to give.
 void Lessor::Reclaim(Draft& draft, std::uint32_t set, Instant silent_since) const {
@@ -134,8 +189,7 @@ void Lessor::Deal(Draft& draft, std::uint32_t set, const std::vector<Ask>& asks,
         data::Taker{asked->samples_s(), asked->batches(), {asked->unused(0), asked->unused(1)}});
     // An older demand would be served twice, or return places that the region has got again.
     const auto change = changes_.find({set, region});
-    taker.in_doubt =
-        index < (change == changes_.end() ? first_index_.value() : change->second.index);
+    taker.in_doubt = IsOld(set, {region, index});
     if (taker.in_doubt) {
       if (change != changes_.end()) taker.unused = change->second.unused;
     } else if (draft.Return(set, region, asked->returning())) {
@@ -154,7 +208,7 @@ void Lessor::Deal(Draft& draft, std::uint32_t set, const std::vector<Ask>& asks,
     for (std::uint32_t tier = 0; tier < data::kTiers; ++tier) {
       const std::uint64_t due = taker.due.at(tier);
       const std::uint64_t unused = taker.unused.at(tier);
-      if (due < unused) draft.recalls.push_back({region, set, positions.PassesDone(), tier, due});
+      if (due < unused) draft.recalls.push_back({region, set, positions.PassesOver(), tier, due});
       if (due <= unused) continue;
       const data::Ranges places = positions.free.Within(tiers.at(tier)).TakeLowest(due - unused);
       draft.positions.Lease(*draft.entry.add_leased() = LeaseOf(set, region, data::Encode(places)));

@@ -65,6 +65,9 @@ class Lessor {
   [[nodiscard]] bool Answers(RegionId region) const;
   // Returns what is asked of each set.
   std::map<std::uint32_t, std::vector<Ask>> Listen(Draft& draft, Instant now);
+  // Whether the region's demand is from before the last change to its lease.
+  [[nodiscard]] bool IsOld(std::uint32_t set, const Ask& ask) const;
+  void TakeFailures(Draft& draft, std::uint32_t set, const std::vector<Ask>& asks);
   void Reclaim(Draft& draft, std::uint32_t set, Instant silent_since) const;
   void Deal(Draft& draft, std::uint32_t set, const std::vector<Ask>& asks, double least_s) const;
 
@@ -75,6 +78,8 @@ class Lessor {
   std::optional<std::uint64_t> first_index_;  // Earlier leaders may have made changes up to it.
   std::map<RegionId, Instant> answered_at_;
   Changes changes_;
+  // By set and region: the places that have gone from there to another region, for a second try.
+  std::map<std::uint32_t, std::map<std::uint32_t, data::Ranges>> passed_on_;
   std::vector<Recall> recalls_;
   bool has_news_ = false;
   std::optional<std::pair<VersionNumber, data::Positions>> restorable_;

@@ -9,6 +9,7 @@
 #include "base/dtypes.h"
 #include "base/limits.h"
 #include "base/median.h"
+#include "base/spoiled.h"
 #include "work/size_limit.h"
 
 namespace headwater::regional {
@@ -74,9 +75,8 @@ std::vector<std::string> Screen::Judge(std::span<const UpdateSize> updates) {
     // no schedule has: those larger than the weights. Smaller ones are left to the SizeLimit.
     if (usual > 0 && size > std::max({kTimesUsual * usual, weights_, kLeastWeights})) {
       refusals[index] = fmt::format(
-          "it is huge: {:.3g} a step, {:.3g} times what is usual in the region; check the "
-          "learning rate",
-          size, size / usual);
+          "{}: {:.3g} a step, {:.3g} times what is usual in the region; check the learning rate",
+          kIsHuge, size, size / usual);
     } else {
       passed.push_back(size);
     }
@@ -87,15 +87,15 @@ std::vector<std::string> Screen::Judge(std::span<const UpdateSize> updates) {
 }
 
 std::string Screen::CheckAlone(const UpdateSize& update) const {
-  if (!update.finite) return "it holds values that are not finite (NaN or Inf)";
+  if (!update.finite) return std::string(kIsNotFinite);
   // The second bound keeps the regional model finite, however long no delta is sealed.
   if (PerStep(update) > kTimesWeights * std::max(1.0, weights_) ||
       update.parameters > kLargestWeight) {
-    return fmt::format("it is huge: {:.3g} a step, beside weights of {:.3g}", PerStep(update),
+    return fmt::format("{}: {:.3g} a step, beside weights of {:.3g}", kIsHuge, PerStep(update),
                        weights_);
   }
   if (update.buffers > kLargestBuffers) {
-    return fmt::format("it is huge: it sets buffers to values of {:.3g}", update.buffers);
+    return fmt::format("{}: it sets buffers to values of {:.3g}", kIsHuge, update.buffers);
   }
   return {};
 }

@@ -29,7 +29,7 @@ constexpr Duration kCutAfter = 3s;
 // or once it has waited for so long, as when the leader doesn't hear the hub.
 constexpr Duration kLongestHunger = 15s;
 
-// Whether the first pass that is not done has no free places, so that others could use a holder's.
+// Whether the first pass that is not over has no free places, so that others could use a holder's.
 bool RunsOut(const data::SetPositions& set) {
   return set.free.Within(data::TiersOf(set)[0]).empty();
 }
@@ -69,8 +69,9 @@ void Subleases::OnSettled(const UpdateOutcome& outcome) {
     const auto holder = holders_.find(source.session);
     if (holder != holders_.end()) holder->second.failures.Note(!outcome.refusal.empty(), now());
   }
-  for (const proto::Trained& trained : outcome.trained)
-    data::Add(trained, folded_[outcome.sequence]);
+  data::Trained trained;
+  for (const proto::Trained& each : outcome.trained) data::Add(each, trained);
+  if (!trained.empty()) data::Add(data::Finished(trained), folded_[outcome.sequence]);
 }
 
 void Subleases::OnJudged(std::uint64_t sequence, bool applied) {
@@ -114,6 +115,10 @@ void Subleases::Advance(bool granted, Instant time) {
     }
     if (number) {
       ReviewSet(*number, of_set, demand);
+    } else if (const proto::DataSet* alike = positions.Alike(most->holding->claim.set())) {
+      proto::DataTerms terms;
+      *terms.mutable_set() = *alike;
+      Tell(key, terms, of_set);
     } else if (positions.sets().size() >= data::kMostSets) {
       proto::DataTerms terms;
       terms.set_refusal(
@@ -175,7 +180,16 @@ void Subleases::ReviewSet(std::uint32_t number, std::vector<Party>& parties,
     pool.Remove(store.inherited);
   }
 
+  proto::DataDemand::Set& asked = *demand.add_sets();
+  Ranges failed;
   for (Party& party : parties) {
+    const Ranges own(party.holding->claim.failed());
+    failed.Add(pool.Take(own));
+    party.revoked.Add(own.Without(set.LeaseOf(self_)));
+    // A site that comes when nothing else is left may well have been mended for these.
+    if (set.failed.empty() || !set.free.empty()) party.holder->met.insert(set.spec.key());
+    if (!party.holder->met.contains(set.spec.key())) asked.set_retries(true);
+
     Ranges barred(party.holding->claim.barred());
     if (const Ranges leased = barred.Take(set.LeaseOf(self_)); !leased.empty()) {
       proto::DataBar& bar = *demand.add_bars();
@@ -188,6 +202,7 @@ void Subleases::ReviewSet(std::uint32_t number, std::vector<Party>& parties,
   std::vector<data::Taker> takers;
   takers.reserve(parties.size());
   for (const Party& party : parties) takers.push_back(TakerOf(party, set));
+  PassOn(std::move(failed), parties, takers, asked);
   std::array pools{pool.Within(tiers[0]), pool.Within(tiers[1])};
   data::ByTier unused{pools[0].count(), pools[1].count()};
   for (const data::Taker& taker : takers) {
@@ -199,7 +214,7 @@ void Subleases::ReviewSet(std::uint32_t number, std::vector<Party>& parties,
   for (const proto::DataRecall& recall :
        run_.recalls ? std::span(*run_.recalls) : std::span<const proto::DataRecall>()) {
     const std::size_t tier = recall.tier();
-    if (recall.set() != number || recall.passes_over() != set.PassesDone() || tier >= kTiers ||
+    if (recall.set() != number || recall.passes_over() != set.PassesOver() || tier >= kTiers ||
         unused.at(tier) <= recall.keep()) {
       continue;
     }
@@ -211,7 +226,6 @@ void Subleases::ReviewSet(std::uint32_t number, std::vector<Party>& parties,
   }
 
   data::Deal(takers, {pools[0].count(), pools[1].count()}, kReach);
-  proto::DataDemand::Set& asked = *demand.add_sets();
   for (std::size_t at = 0; at < parties.size(); ++at) {
     const data::Taker& taker = takers[at];
     for (std::size_t tier = 0; tier < kTiers && !taker.in_doubt; ++tier) {
@@ -231,20 +245,53 @@ void Subleases::ReviewSet(std::uint32_t number, std::vector<Party>& parties,
   asked.set_set(number);
   asked.mutable_unused()->Add(unused.begin(), unused.end());
   *asked.mutable_returning() = data::Encode(store.returning);
+  Tell(set.spec.key(), TermsOf(number, asked.retries()), parties);
+}
 
+// The fault may be one site's own, so each place gets a try at a second one.
+void Subleases::PassOn(Ranges failed, std::vector<Party>& parties,
+                       const std::vector<data::Taker>& takers,
+                       proto::DataDemand::Set& asked) const {
+  Ranges seen;
+  Ranges twice;
+  for (const Party& party : parties) {
+    const Ranges own(party.holding->claim.failed());
+    twice.Add(failed.Take(own.Within(seen)));
+    seen.Add(own);
+  }
+  Ranges awaited;  // By a site that stands back.
+  for (std::size_t at = 0; at < parties.size(); ++at) {
+    const proto::DataClaim::Set& claim = parties[at].holding->claim;
+    if (Rests(parties[at]) || !(claim.step_samples() > 0)) continue;
+    asked.set_has_loop(true);
+    const Ranges untried = failed.Without(Ranges(claim.failed()));
+    if (takers[at].samples_s > 0) parties[at].added.Add(failed.Take(untried));
+    awaited.Add(untried);
+  }
+  *asked.mutable_failed_once() = data::Encode(failed.Without(awaited));
+  *asked.mutable_failed_twice() = data::Encode(twice);
+}
+
+proto::DataTerms Subleases::TermsOf(std::uint32_t number, bool retries) const {
+  const std::span sets(run_.positions->sets());
+  const data::SetPositions& set = sets[number];
   proto::DataTerms terms;
   *terms.mutable_set() = set.spec;
   terms.set_passes_done(set.PassesDone());
   terms.set_ending(set.free.empty());
   *terms.mutable_barred_samples() = data::Encode(set.barred_samples);
-  Tell(set.spec.key(), terms, parties);
+  terms.set_is_over(set.PassesOver() == set.spec.passes() && !retries);
+  terms.set_has_namesake(std::ranges::any_of(sets.first(number), [&set](const auto& other) {
+    return other.spec.size() == set.spec.size() && other.spec.name() == set.spec.name();
+  }));
+  return terms;
 }
 
 void Subleases::Account(const data::SetPositions& set, std::vector<Party>& parties, Ranges& pool) {
   const std::uint64_t key = set.spec.key();
   const data::Span needed = RunsOut(set) ? data::TiersOf(set)[0] : data::Span();
-  for (const auto& [sequence, trained] : folded_) {
-    if (trained.contains(key)) pool.Remove(Ranges(trained.at(key)));
+  for (const auto& [sequence, places] : folded_) {
+    if (places.contains(key)) pool.Remove(Ranges(places.at(key)));
   }
   for (Party& party : parties) {
     const proto::DataClaim::Set& claim = party.holding->claim;
@@ -277,17 +324,25 @@ bool Subleases::Forfeits(const Party& party, bool is_needed) const {
   return now() - party.holding->asked_at > kLongestPause + FromSeconds(10 * holder.step_s);
 }
 
+double Subleases::Holder::StepSeconds() const {
+  return step_s > 0 ? step_s : kStepSecondsIfUnknown;
+}
+
+bool Subleases::Rests(const Party& party) const {
+  return now() - party.holding->asked_at >
+             silence_ + FromSeconds(4 * party.holder->StepSeconds()) ||
+         roster_.places().at(party.holder->connection).site->quarantined;
+}
+
 data::Taker Subleases::TakerOf(const Party& party, const data::SetPositions& set) const {
   const proto::DataClaim::Set& claim = party.holding->claim;
-  const double step_s = party.holder->step_s > 0 ? party.holder->step_s : kStepSecondsIfUnknown;
-  // A loop that pauses keeps its places for as long as there are others.
-  const bool pauses = now() - party.holding->asked_at > silence_ + FromSeconds(4 * step_s);
+  const double step_s = party.holder->StepSeconds();
   const auto is_failing = [this](const Failures& failures) {
     return failures.count >= kFailuresToStandBack && now() - failures.last_at < kStandBackFor;
   };
-  const bool stands_back = pauses ||
-                           roster_.places().at(party.holder->connection).site->quarantined ||
-                           is_failing(failures_) || is_failing(party.holder->failures);
+  // A loop that pauses keeps its places for as long as there are others.
+  const bool stands_back =
+      Rests(party) || is_failing(failures_) || is_failing(party.holder->failures);
   const auto tiers = data::TiersOf(set);
   return {.samples_s = stands_back && RunsOut(set) ? 0 : claim.step_samples() / step_s,
           .batch = std::clamp<std::uint64_t>(claim.batch(), 1, data::kLargestBatch),

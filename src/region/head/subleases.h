@@ -11,6 +11,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -71,6 +72,9 @@ class Subleases {
     std::optional<Duration> absent_since;
     Failures failures;
     std::map<std::uint64_t, Holding> holdings;  // By key.
+    std::set<std::uint64_t> met;  // The sets whose failed places need no new try for its sake.
+
+    [[nodiscard]] double StepSeconds() const;
   };
   // A holding during one review.
   struct Party {
@@ -92,6 +96,12 @@ class Subleases {
   void ReviewSet(std::uint32_t number, std::vector<Party>& parties, proto::DataDemand& demand);
   // Takes from `pool` all that is spoken for, and leaves only the parties that are here.
   void Account(const data::SetPositions& set, std::vector<Party>& parties, data::Ranges& pool);
+  // `failed` are places that sites have given up on, and no other site holds.
+  void PassOn(data::Ranges failed, std::vector<Party>& parties,
+              const std::vector<data::Taker>& takers, proto::DataDemand::Set& asked) const;
+  // Whether its loop has paused, or it is in quarantine.
+  [[nodiscard]] bool Rests(const Party& party) const;
+  [[nodiscard]] proto::DataTerms TermsOf(std::uint32_t number, bool retries) const;
   [[nodiscard]] bool Forfeits(const Party& party, bool is_needed) const;
   [[nodiscard]] data::Taker TakerOf(const Party& party, const data::SetPositions& set) const;
   void Tell(std::uint64_t key, const proto::DataTerms& terms, std::vector<Party>& parties);
@@ -107,10 +117,10 @@ class Subleases {
   Duration review_at_{};
   Duration in_touch_at_{};
   bool granted_ = false;
-  Failures failures_;                              // Of deltas.
-  std::map<std::uint64_t, Holder> holders_;        // By session.
-  std::map<std::uint64_t, data::Trained> folded_;  // By the sequence of each unjudged delta.
-  std::map<std::uint32_t, Store> stores_;          // By set.
+  Failures failures_;                             // Of deltas.
+  std::map<std::uint64_t, Holder> holders_;       // By session.
+  std::map<std::uint64_t, data::Places> folded_;  // By the sequence of each unjudged delta.
+  std::map<std::uint32_t, Store> stores_;         // By set.
   std::shared_ptr<const proto::DataDemand> demand_;
 };
 

@@ -1,5 +1,7 @@
 """The run hands out the data to PyTorch's loaders."""
 
+import sys
+from contextlib import suppress
 from pathlib import Path
 
 import headwater
@@ -8,6 +10,7 @@ import torch
 from accelerate import Accelerator
 from command import objects
 from headwater import Data
+from local_run import output_of
 from loops import Climber
 from torch.utils.data import DataLoader
 from trials import launch
@@ -75,20 +78,70 @@ def test_asking_whether_batches_remain_leaves_those_of_the_workers(run):
     assert in_ledger(run) == sorted(trained)
 
 
-def test_a_step_that_the_scaler_skips_gets_one_more_try(run, caplog):
+@pytest.mark.parametrize("kind", ["fused", "plain", "two optimizers", "per_step and give_back"])
+def test_a_step_that_the_scaler_skips_gets_one_more_try(run, caplog, kind):
     model = torch.nn.Linear(4, 4)
-    optimizer = torch.optim.SGD(model.parameters(), 0.001, fused=True)
-    site, scaler = run.join(headwater.join, model, optimizer), torch.amp.GradScaler("cpu")
-    tried = []
-    for batch in site.batches(Data("rows", 12, block=12), 1):
-        overflows = batch == [5] or len(tried) < 2
-        tried += batch
-        scaler.scale(model.weight.sum() * (torch.inf if overflows else 1)).backward()
-        scaler.step(optimizer)
-        scaler.update()
-        optimizer.zero_grad()
+    groups = [[model.weight], [model.bias]] if kind == "two optimizers" else [model.parameters()]
+    optimizers = [torch.optim.SGD(each, 0.001, fused=kind == "fused") for each in groups]
+    site, scaler = run.join(headwater.join, model, optimizers), torch.amp.GradScaler("cpu")
+    tried, per_step = [], 1 if "per_step" in kind else None
+    batches = site.batches(Data("rows", 12, block=12), 1, per_step=per_step)
+    while batches.remain():
+        for batch in batches:
+            overflows = batch == [5] or len(tried) < 2
+            tried += batch
+            scaler.scale(model(torch.ones(4)).sum() * (torch.inf if overflows else 1)).backward()
+            for each in optimizers:
+                scaler.step(each)
+            scaler.update()
+            model.zero_grad()
+            if overflows and per_step:
+                batches.give_back()
     assert sorted(tried) == sorted([*range(12), 0, 1, 5])
-    assert "two steps on sample 5" in caplog.text
+    assert in_ledger(run) == [*range(5), *range(6, 12)]
+    assert "gives up on sample 5" in caplog.text
+
+
+class FailsOnce:
+    def __init__(self, flag):
+        self.flag = flag
+        flag.touch()
+
+    def __getitem__(self, index):
+        if index == 7 and self.flag.exists():
+            self.flag.unlink()
+            raise OSError
+        return index
+
+
+@pytest.mark.parametrize(("workers", "per_step"), [(0, None), (2, None), (2, 1)])
+def test_a_batch_whose_read_fails_comes_again(run, tmp_path, workers, per_step):
+    climber, trained = Climber(run), []
+    batches = climber.site.batches(Data.of(ROWS), 8, per_step=per_step)
+    loader = DataLoader(FailsOnce(tmp_path / "flag"), batch_sampler=batches, num_workers=workers)
+    while batches.remain():
+        loaded = iter(loader)
+        for _ in range(2):
+            with suppress(OSError):
+                for batch in loaded:
+                    trained += batch.tolist()
+                    climber.climb(1)
+    assert sorted(trained) == in_ledger(run) == ROWS
+
+
+def test_with_per_step_a_short_step_holds_nothing_that_workers_still_have(run):
+    climber = Climber(run)
+    batches = climber.site.batches(Data.of(ROWS), 4, per_step=2)
+    batch = next(iter(DataLoader(ROWS, batch_sampler=batches, num_workers=2, in_order=False)))
+    climber.climb(1)
+    climber.site.leave()
+    assert in_ledger(run) == sorted(batch.tolist())
+
+
+@pytest.mark.parametrize("script", ["stateful_loaders.py", "shuffled_streams.py"])
+def test_with_the_packages_of_torchtitan(run, script):
+    python = Path(sys.prefix, "titan/bin/python")
+    output_of(run.python(Path(__file__).with_name(script), run.folder, python=python))
 
 
 def test_loaders_whose_batches_could_not_be_followed_raise(run):
@@ -114,7 +167,8 @@ def test_a_worker_finds_the_same_content():
         Data.of([lambda: 0], in_worker=True)
 
 
-def test_ranks_split_each_batch_and_end_together(run, monkeypatch):
+@pytest.mark.parametrize("script", ["loading_ranks.py", "random_ranks.py"])
+def test_ranks_split_each_batch_and_end_together(run, monkeypatch, script):
     monkeypatch.setenv("HEADWATER_HUB", run.options()["hub"])
     monkeypatch.setenv("HEADWATER_CREDENTIALS", str(run.options()["credentials"]))
-    launch(Path(__file__).with_name("loading_ranks.py"), run.folder, ranks=2)
+    launch(Path(__file__).with_name(script), run.folder, ranks=2)

@@ -1,0 +1,16 @@
+# A Trainer's stream that was mapped in batches lost the last rows of each file
+
+**Found by** an independent test of the connectors.
+
+**How it showed.** With `drop_last_batch`, or a map that drops the rest of a short batch, 320 of 960 rows were trained in no pass.
+
+**Cause.** The callback reads each file as a stream of its own, so each file has a last, short batch.
+
+**Fix.** The callback leaves such a stream to the Trainer, and warns. It sees `drop_last_batch` in the stream's parts. For any other batched map, it counts the rows of eight files together and apart.
+
+**Test.** `shuffled_streams.py`.
+
+**Not built.** To carry each file's last batch into the next file would keep the stream shared. But it needs the state of each map, from a worker's process.
+To refuse every batched map would end sharing for nearly all tokenized streams.
+
+**Cost.** Sites may repeat rows of such a stream. The count stops at 8,192 rows, so a map that packs large files still drops one more rest for each file, as it does for each batch.

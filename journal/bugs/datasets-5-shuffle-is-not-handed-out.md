@@ -1,0 +1,11 @@
+# Under release 5 of `datasets`, the run handed out no shuffled stream
+
+**Found by** an independent test of the connectors.
+
+**How it showed.** The callback warned that the stream can't be read file by file, and a quarter of the rows were trained twice.
+
+**Cause.** `shuffle` has a new part, which interleaves files.
+
+**Fix.** The callback knows that part. It passes a shard on to its source, so a shard is still one file.
+
+**Test.** The project's environment has release 4.7. `shuffled_streams.py` was also run with 5.3.0 on the path.

@@ -1,0 +1,79 @@
+"""Sees when a DataLoader gives a batch to the loop. It doesn't import torch."""
+
+import sys
+import traceback
+import weakref
+from collections.abc import Callable
+from types import FrameType
+from typing import Any
+
+from headwater.supply import Supply, Taken
+
+# These hold a batch back, where we can't see when the loop gets it.
+PREFETCHERS = ("accelerate.data_loader", ".loops.fetchers")
+
+
+def check_no_prefetcher(supply: Supply) -> None:
+    for module, _ in _callers():
+        if module.endswith(PREFETCHERS) and not supply.per_step:
+            raise supply.reads_ahead(module.partition(".")[0])
+
+
+def is_resuming() -> bool:
+    """Whether a StatefulDataLoader is reading up to its saved state. It drops what it reads."""
+    return any(
+        module.endswith(".stateful_dataloader")
+        and frame.f_code.co_name in ("__init__", "load_state_dict")
+        for module, frame in _callers()
+    )
+
+
+def way_to_loop(supply: Supply) -> Callable[[Taken], None]:
+    """Returns what to call with each batch, right before the caller gets it."""
+    for _, frame in _callers():
+        if frame.f_code.co_name == "_next_index":
+            return _Delivery(supply, frame.f_locals["self"]).expect
+    return supply.receive
+
+
+class _Delivery:
+    """Stands around the method from which a DataLoader's iterator gets each batch's rows."""
+
+    def __init__(self, supply: Supply, loader: Any) -> None:
+        has_workers = loader._num_workers > 0
+        if has_workers and supply.site._rank_count > 1:
+            loader._in_order = True  # The first rank speaks for all, so they need one order.
+        holder, name = (
+            (loader, "_process_data") if has_workers else (loader._dataset_fetcher, "fetch")
+        )
+        vars(holder).pop(name, None)  # Persistent workers keep their iterator.
+        # An iterator stops its workers as soon as the loop has dropped it.
+        self._method: Callable[[], Any] = weakref.WeakMethod(getattr(holder, name))
+        self._supply, self._loader = supply, weakref.proxy(loader)
+        self._expected: dict[int, list[Taken]] = {}  # By task. A sampler may join batches.
+        self._may_resume = True
+        setattr(holder, name, self._deliver)
+
+    def expect(self, taken: Taken) -> None:
+        self._expected.setdefault(getattr(self._loader, "_send_idx", 0), []).append(taken)
+
+    def _deliver(self, *given: object) -> object:
+        outstanding = getattr(self._loader, "_task_info", ())
+        tasks = [task for task in self._expected if task not in outstanding]
+        due = [taken for task in tasks for taken in self._expected.pop(task)]
+        try:
+            rows = self._method()(*given)
+        except Exception:
+            for taken in due:
+                self._supply.on_failed_read(taken)
+            raise
+        self._may_resume = self._may_resume and is_resuming()
+        for taken in due:
+            (self._supply.return_ahead if self._may_resume else self._supply.receive)(taken)
+        return rows
+
+
+def _callers() -> list[tuple[str, FrameType]]:
+    """Those of the function that calls it. Its own frame would keep all of them alive."""
+    frames = traceback.walk_stack(sys._getframe(2))
+    return [(frame.f_globals.get("__name__", ""), frame) for frame, _ in frames]

@@ -1,0 +1,113 @@
+"""The files of a stream of the package `datasets`, numbered alike at every site."""
+
+import os
+from collections.abc import Iterator
+from itertools import islice
+from typing import Any
+
+from headwater.content import Content, digest_of_rows, fixed_seeds
+from headwater.errors import HeadwaterError
+from headwater.pytorch.reseeding import picks_by_position, streams_in
+
+PROBED_FILES = 8
+MOST_PROBED_ROWS = 8192
+# The parts of a stream that treat each file by itself.
+SHUFFLES = {"BufferShuffled", "InterleavedShards"}
+BY_FILE = SHUFFLES | {
+    *("", "Arrow", "RebatchedArrow", "SelectColumns", "VerticallyConcatenatedMultiSources"),
+    *("Mapped", "Filtered", "Formatted"),
+}
+
+
+class StreamFiles:
+    """`order` has the stream's index for each of the run's. Only a shuffle makes them differ."""
+
+    def __init__(self, stream: Any) -> None:
+        self._stream, self._parts = stream, _parts_of(stream)
+        kinds = {*map(_kind_of, self._parts)}
+        is_whole = type(stream).__module__.startswith("datasets.") and not stream._distributed
+        if not (is_whole and kinds <= BY_FILE) or any(map(picks_by_position, self._parts)):
+            raise HeadwaterError("the stream can't be read file by file")
+        if any(getattr(each, "drop_last_batch", False) for each in self._parts):
+            raise HeadwaterError("drop_last_batch would drop the last rows of each file")
+        self.count: int = stream.num_shards
+        self.order = [*range(self.count)]
+        if kinds & SHUFFLES:
+            self.order.sort(key=[*_names_in(stream._ex_iterable)].__getitem__)
+
+    def file(self, index: int) -> Any:
+        """By the stream's own index."""
+        return self._stream.shard(self.count, index)
+
+    def check_tails(self) -> None:
+        """A batched map fills its batches across files, and may drop the rest of a short one."""
+        if not any(getattr(each, "batched", False) for each in self._parts):
+            return
+        some = self._stream.shard(max(1, self.count // PROBED_FILES), 0)
+        with fixed_seeds():
+            together = _count_rows(some)
+            files = (self.file(index) for index in range(some.num_shards))
+            if together < MOST_PROBED_ROWS and (apart := sum(map(_count_rows, files))) < together:
+                raise HeadwaterError(
+                    f"its batched map gives {together} rows for {some.num_shards} files together, "
+                    f"but only {apart} for one file at a time"
+                )
+
+    def content(self) -> Content:
+        """The digest depends on the shuffle, and the likeness doesn't."""
+        probes = [probe * self.count // PROBED_FILES for probe in range(PROBED_FILES)]
+
+        def first_row(probe: int) -> object:
+            return next(iter(self.file(probes[probe])), None)
+
+        def first_unshuffled_row(probe: int) -> object:
+            return next(iter(_unshuffled(self.file(self.order[probes[probe]]))), None)
+
+        digest, likeness = digest_of_rows(first_row, PROBED_FILES)
+        if digest == digest_of_rows(lambda _: None, PROBED_FILES)[0]:
+            raise HeadwaterError("the stream's files seem to be empty")
+        if SHUFFLES & {*map(_kind_of, self._parts)}:
+            _, likeness = digest_of_rows(first_unshuffled_row, PROBED_FILES)
+        return digest, likeness
+
+
+def _parts_of(stream: Any) -> list[Any]:
+    return [each for each in streams_in(stream, set()) if type(each).__name__.endswith("Iterable")]
+
+
+def _kind_of(part: object) -> str:
+    return type(part).__name__.removesuffix("Iterable").removesuffix("Examples")
+
+
+def _unshuffled(shard: Any) -> Any:
+    """A shard has parts of its own, so this leaves its stream as it is."""
+    for part in _parts_of(shard):
+        if _kind_of(part) == "BufferShuffled":
+            part.buffer_size = 1
+    return shard
+
+
+def _count_rows(shard: Any) -> int:
+    return sum(1 for _ in islice(_unshuffled(shard), MOST_PROBED_ROWS))
+
+
+def _names_in(part: Any) -> Iterator[list[list[str]]]:
+    """One for each file. Each list among a source's arguments has an item for each of its files."""
+    if not hasattr(part, "kwargs"):
+        for each in getattr(part, "ex_iterables", None) or [part.ex_iterable]:
+            yield from _names_in(each)
+        return
+    lists = [each for _, each in sorted(part.kwargs.items()) if isinstance(each, list)]
+    for index in range(part.num_shards):
+        yield [_name_of(each[index]) for each in lists]
+
+
+def _name_of(source: Any) -> list[str]:
+    """A path counts from its end, since sites may keep their files in different folders."""
+    if isinstance(source, str | os.PathLike):
+        return os.fspath(source).split("/")[::-1]
+    if isinstance(source, list | tuple):
+        return [word for each in source for word in _name_of(each)]
+    if isinstance(held := getattr(source, "__dict__", source), dict):
+        return _name_of([each for each in held.values() if not callable(each)])
+    return [repr(source)]

@@ -1,0 +1,81 @@
+#include "client/site/suspects.h"
+
+#include <utility>
+
+#include "data/order.h"
+
+namespace headwater {
+namespace {
+
+// The places of any further updates go back to the hub, so a broken site can't hoard a pass.
+constexpr std::size_t kMostGroups = 8;
+
+Suspects::Group Within(const Suspects::Group& group, const data::Places& places) {
+  Suspects::Group found;
+  for (const auto& [key, ranges] : group) {
+    if (!places.contains(key)) continue;
+    if (data::Ranges both = ranges.Within(data::Ranges(places.at(key))); !both.empty())
+      found[key] = std::move(both);
+  }
+  return found;
+}
+
+}  // namespace
+
+Suspects::Group Suspects::OnSpoiled(const data::Places& places) {
+  const bool was_sound = std::exchange(site_is_sound_, false);
+  Group tried = Within(trial_, places);
+  Group others;
+  for (const auto& [key, spans] : places) {
+    if (data::Ranges own = data::InPasses(spans).Without(TrialOf(key)); !own.empty())
+      others[key] = std::move(own);
+  }
+  Group culprit;
+  if (!tried.empty()) {
+    trial_.clear();
+    groups_.pop_front();
+    // Among others it must fail twice, since any of those may be bad too.
+    if (trial_is_last_ && (others.empty() || tried == accused_)) {
+      culprit = std::move(tried);
+    } else {
+      if (trial_is_last_) accused_ = tried;
+      groups_.push_front(std::move(tried));
+    }
+  } else if (groups_.size() == kMostGroups && !was_sound) {
+    trial_.clear();
+    groups_.pop_front();
+  }
+  if (!others.empty() && groups_.size() < kMostGroups) groups_.push_back(std::move(others));
+  return culprit;
+}
+
+void Suspects::Forget(std::uint64_t key) {
+  for (Group& group : groups_) group.erase(key);
+  trial_.erase(key);
+}
+
+Suspects::Group Suspects::NextTrial(const data::Places& in_hand) {
+  if (!Within(trial_, in_hand).empty()) return {};
+  trial_.clear();
+  while (!groups_.empty() && groups_.front().empty()) groups_.pop_front();
+  if (groups_.empty()) return {};
+  Group& group = groups_.front();
+  std::uint64_t count = 0;
+  for (const auto& [key, ranges] : group) count += ranges.count();
+  trial_is_last_ = count == 1;
+  for (std::uint64_t left = (count + 1) / 2; left > 0;) {
+    auto& [key, ranges] = *group.begin();
+    left -= (trial_[key] = ranges.TakeLowest(left)).count();
+    if (ranges.empty()) group.erase(group.begin());
+  }
+  return trial_;
+}
+
+void Suspects::AddHeld(data::Places& places) const {
+  for (const Group& group : groups_) {
+    for (const auto& [key, ranges] : group)
+      data::Add({{key, {ranges.begin(), ranges.end()}}}, places);
+  }
+}
+
+}  // namespace headwater

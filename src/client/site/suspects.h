@@ -1,0 +1,39 @@
+// Finds the sample that spoils an update. The update's places stay at the site, and are tried half
+// at a time, until a single one has spoiled an update by itself. A pure state machine.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+
+#include "data/trained.h"
+
+namespace headwater {
+
+class Suspects {
+ public:
+  using Group = std::map<std::uint64_t, data::Ranges>;  // By the set's key. None is empty.
+
+  // Takes an update's places. Returns the culprit, once that is found.
+  Group OnSpoiled(const data::Places& places);
+  void OnApplied() { site_is_sound_ = true; }
+  void Forget(std::uint64_t key);
+
+  // The places to try next, unless the last ones are still among those `in_hand`.
+  Group NextTrial(const data::Places& in_hand);
+
+  [[nodiscard]] bool empty() const { return groups_.empty(); }
+  [[nodiscard]] data::Ranges TrialOf(std::uint64_t key) const {
+    return trial_.contains(key) ? trial_.at(key) : data::Ranges();
+  }
+  void AddHeld(data::Places& places) const;
+
+ private:
+  std::deque<Group> groups_;  // One for each update. The trial is a part of the first.
+  Group trial_;
+  bool trial_is_last_ = false;  // It was all that its group had left.
+  Group accused_;               // It has failed as such.
+  bool site_is_sound_ = false;  // Work was applied since the last spoiled update.
+};
+
+}  // namespace headwater

@@ -1,0 +1,65 @@
+"""Trainers share a stream whatever their seeds, and take none that would lose its files' tails."""
+
+import json
+import sys
+from pathlib import Path
+
+import datasets
+import headwater
+import torch
+from headwater import Data
+from headwater.content import digest_of_rows
+from headwater.huggingface import HeadwaterCallback
+from transformers import Trainer, TrainingArguments
+
+FILES, ROWS = 32, 6
+ALL, OUT = [*range(FILES * ROWS)], Path(sys.argv[1], "out")
+steps_made = 0
+
+
+class Noting(torch.nn.Linear):
+    def forward(self, row):
+        self.seen += row.tolist()
+        return {"loss": self.weight.mean()}
+
+
+def stream_in(folder):
+    (OUT / folder).mkdir(parents=True, exist_ok=True)
+    paths = [OUT / folder / f"{file:02}.json" for file in range(FILES)]
+    for file, path in enumerate(paths):
+        path.write_text("\n".join(json.dumps({"row": ROWS * file + row}) for row in range(ROWS)))
+    return datasets.IterableDataset.from_json([*map(str, paths)], cache_dir=str(OUT / "cache"))
+
+
+def train(stream, steps, data=None):
+    global steps_made
+    usual = {"use_cpu": True, "report_to": [], "save_strategy": "no"}
+    options = TrainingArguments(OUT, max_steps=steps, per_device_train_batch_size=ROWS, **usual)
+    callback = HeadwaterCallback(name=f"from-{steps_made}", start_step=steps_made, data=data)
+    (model := Noting(1, 256)).seen = []
+    Trainer(model, options, None, stream, callbacks=[callback]).train()
+    steps_made += steps
+    return model.seen
+
+
+for data in None, Data("named", FILES):
+    halves = [train(stream_in(x).shuffle(buffer_size=50).map(dict), FILES // 2, data) for x in "ab"]
+    assert sorted(halves[0] + halves[1]) == ALL, data
+
+for function, drops in (dict, True), (lambda x: {"row": x["row"][: len(x["row"]) // 4 * 4]}, False):
+    mapped = stream_in("a").map(function, batched=True, batch_size=4, drop_last_batch=drops)
+    assert sorted(train(mapped, FILES)) == ALL, drops
+
+# A set of format 4 has a digest of the shuffled stream, no likeness, and the stream's own numbers.
+stream = stream_in("a").map(lambda x: {"row": -x["row"]}).shuffle(seed=3, buffer_size=50)
+content, _ = digest_of_rows(lambda x: next(iter(stream.shard(FILES, x * FILES // 8))), 8)
+optimizer, seen = torch.optim.SGD((model := Noting(1, 256)).parameters(), 0.001), []
+with headwater.join(model, optimizer, tokens_per_step=ROWS, unit="samples") as site:
+    files = iter(site.batches(Data("train", FILES, content=content, passes=None), 1))
+    for _ in range(FILES // 2):
+        seen += [each["row"] for each in stream.shard(FILES, *next(files))]
+        model.weight.mean().backward()
+        optimizer.step()
+        optimizer.zero_grad()
+steps_made += FILES // 2
+assert sorted(-row for row in seen + train(stream, FILES // 2)) == ALL

@@ -1,0 +1,68 @@
+"""A sample that sites give up on is listed as failed, and its pass is done only without it."""
+
+import numpy as np
+import pytest
+from command import objects, output
+from headwater import Data
+from tally import Tally
+
+
+def failed_in(run):
+    [state] = objects("data", run.folder)
+    failed = sorted(index for each in state["failed_samples"] for index in each["indices"])
+    assert state["passes_done"] == (0 if failed else state["passes"])
+    return failed
+
+
+def test_a_batch_that_is_skipped_twice_fails_until_the_operator_bars_it(plain_run, caplog):
+    tally = Tally(plain_run, 40)
+    batches = tally.site.batches(Data("rows", 40), 1)
+    for batch in batches:
+        batches.give_back() if batch == [7] else tally.train([batch])
+    assert sorted(tally.trained) == [*range(7), *range(8, 40)]
+    assert failed_in(plain_run) == [7]
+    assert batches.passes_done == [0]
+    assert 'gives up on sample 7 of "rows"' in caplog.text
+    assert "failed in pass 0: [7]" in output("data", plain_run.folder)
+    output("data", "skip", plain_run.folder, "--samples=7")
+    assert failed_in(plain_run) == []
+
+
+def test_a_batch_gets_its_second_try_in_every_pass(plain_run):
+    tally, seen = Tally(plain_run, 10), 0
+    batches = tally.site.batches(Data("rows", 10, passes=3, block=10), 1)
+    for batch in batches:
+        seen += batch == [7]
+        batches.give_back() if batch == [7] and seen % 2 else tally.train([batch])
+    assert sorted(tally.trained) == sorted([*range(10)] * 3)
+    assert failed_in(plain_run) == []
+
+
+def test_a_sample_that_always_gives_nan_is_named_and_holds_back_no_other(plain_run):
+    tally = Tally(plain_run, 200)
+    for batch in tally.site.batches(Data("rows", 200), 8):
+        tally.site.before_update()
+        tally.counts[batch] += np.nan if 7 in batch else 1
+        tally.site.step(len(batch))
+    assert failed_in(plain_run) == [7]
+    assert np.flatnonzero(plain_run.exported()["counts"] == 0).tolist() == [7]
+
+
+def test_rows_that_are_skipped_twice_make_their_file_fail(plain_run):
+    tally = Tally(plain_run, 24)
+    stream = tally.site.stream(Data("files", 3), lambda file: range(8 * file, 8 * file + 8), 4)
+    for rows in stream:
+        stream.give_back() if 13 in rows else tally.train([rows])
+    assert failed_in(plain_run) == [1]
+    assert {*range(24)} - {*tally.trained} == {12, 13, 14, 15}
+
+
+@pytest.mark.parametrize("region", ["north", "south"])
+def test_files_that_one_site_reads_as_empty_are_trained_by_another(run, region):
+    broken, sound = Tally(run, 12, region="north"), Tally(run, 12, region=region)
+    assert broken.train(broken.site.stream(Data("files", 3), lambda file: [0] * (file == 0), 4))
+    assert failed_in(run) == [1, 2]
+    broken.site.leave()
+    sound.train(sound.site.stream(Data("files", 3), lambda file: [file], 4))
+    assert sorted(sound.trained) == [1, 2]
+    assert failed_in(run) == []
