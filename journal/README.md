@@ -103,6 +103,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [agreement](agreement.md) | Why agreement is our own, and what checking it found |
 | [two-heads](two-heads.md) | Two live heads of one replica |
 | [changing-voters](changing-voters.md) | Each set of voters runs agreement afresh |
+| [roll-call](roll-call.md) | Asking every machine before a run begins, or doubtful disks recover |
 | [vouching](vouching.md) | A rebooted replica in a bare majority |
 | [arithmetic-of-format-3](arithmetic-of-format-3.md) | Changing how versions are computed, while old ones still replay |
 | [storage](storage.md) | What a hub can know of its disk after a crash |

@@ -33,7 +33,7 @@ Spares have no ledger, yet must know whom to scout. They hear the voters from th
 `spec/voters.pml` held at its first run, and each of its ten switches fails. It also confirmed two limits.
 
 - A run can't grow from one voter. An old copy of that disk elects itself and asks nobody. The model fails in 136 states, so hubs refuse the promotion.
-- Old copies count against r in every former set too (`FORMER_COPIES`). Three hubs that all believe in the old set can't be told from that set at its time.
+- Old copies count against r in every former set too (`FORMER_COPIES`). Three hubs that all believe in the old set can't be told from that set at its time. [The roll call](roll-call.md) later lifted that limit.
 
 | Change | Ballots, old and new | Restarts | States |
 |---|---|---|---|

@@ -1,67 +1,63 @@
-/* A run has gone from the voters 0, 1 and 2 to 2, 3 and 4. Then an operator begins it again by mistake,
- * on the first voters' formatted or empty disks. It asserts that no two of those come to vote as in a new run.
+/* Some machine holds a run, and an operator has formatted a voter's disk, or called `begin`.
+ * Meanwhile copies spread and are lost, but never the last. It asserts that this voter, in region 0,
+ * doesn't come to vote as in a new run. Regions 0 to 2 are the cluster file's voters.
  * Asking and noting the answer is one step, and the asker acts on its notes at any later time.
  */
 
-#define SIZE(m) (((m) & 1) + ((m) >> 1 & 1) + ((m) >> 2 & 1) + ((m) >> 3 & 1) + ((m) >> 4 & 1))
-#define FIRST_VOTERS 7
+#define SIZE(m) (((m) & 1) + ((m) >> 1 & 1) + ((m) >> 2 & 1) + ((m) >> 3 & 1))
+#define HAS(m, j) ((m) >> (j) & 1)
+#define DROP(m, j) m = m & ~(1 << (j))
 
-#ifdef WORD_OF_VOTERS
-#define WORD_NEEDS FIRST_VOTERS
+/* Each has a bit for each region. */
+byte heads, spares;  /* These machines hold the run. */
+byte met;            /* The head's present process has answered the asker. */
+byte earlier;        /* It had done so when the round began. */
+byte bare = 1;      /* It has answered in this round that it holds nothing. */
+
+#if defined(WORD_OF_VOTERS)
+#define ENOUGH ((bare & 7) == 7)
+#elif defined(SKIP_ONE)
+#define ENOUGH (SIZE(bare) >= 3)
 #else
-#define WORD_NEEDS 31  /* Rule: `begin` needs an answer from every region. */
+/* Rule: a first start needs an answer from every region, however long that takes. */
+#define ENOUGH (bare == 15)
 #endif
 
-mtype = { blank, formatted, voting, holding };
-mtype disk[5];
-byte answered[3];  /* A bit for each region that knows of no change. */
-bool met_run[3];   /* A hub that holds the run has answered. No process remembers this. */
-
-#if defined(NO_ROLL_CALL) || defined(CUT_OFF)
-#define IS_OVER(i) true
-#elif defined(SKIP_ONE)
-#define IS_OVER(i) (SIZE(answered[i]) >= 4 || met_run[i])
+#ifdef WORD_OF_HEADS
+#define HOLDS(j) HAS(heads, j)
 #else
-/* Rule: a first start waits while any region is silent. Unless CUT_OFF, a holder answers in time. */
-#define IS_OVER(i) (SIZE(answered[i]) == 5 || met_run[i])
+/* Rule: a head answers for all of its region's machines, and only once it has heard them. */
+#define HOLDS(j) HAS(heads | spares, j)
+#endif
+
+#ifdef ANY_PROCESS
+#define COUNTS(j) true
+#else
+/* Rule: an answer counts only if its process was running when the round began. */
+#define COUNTS(j) HAS(earlier, j)
 #endif
 
 init {
-  byte i, j;
-  for (i : 0 .. 2) {
-    answered[i] = 1 << i;
-    if
-    :: disk[i] = blank
-    :: disk[i] = holding
-#ifndef NO_FORMAT
-    :: disk[i] = formatted
-#endif
-    fi
+  byte j;
+  atomic {
+    select (heads : 0 .. 7);
+    select (spares : 0 .. 15);
+    heads = (heads == 0 && spares == 0 -> 2 : 2 * heads)
   }
-  disk[3] = holding;
-  if
-  :: disk[4] = blank
-  :: disk[4] = holding
-  fi;
   do
   :: atomic {
-       select (i : 0 .. 2);
-       select (j : 0 .. 4);
+       select (j : 1 .. 3);
        if
-       :: disk[j] != holding -> answered[i] = answered[i] | 1 << j
-       :: disk[j] == holding ->
-          met_run[i] = true;
-#ifndef STAY_FORMATTED
-          /* Rule: a formatted disk that hears of later voters counts as an empty one from then on. */
-          disk[i] = (disk[i] == formatted -> blank : disk[i])
-#endif
-       :: disk[i] == blank && (answered[i] & WORD_NEEDS) == WORD_NEEDS -> disk[i] = formatted
-       :: disk[i] == formatted && SIZE(answered[i] & FIRST_VOTERS) >= 2 && IS_OVER(i) ->
-          disk[i] = voting;
-          assert((disk[0] == voting) + (disk[1] == voting) + (disk[2] == voting) < 2)
-       :: answered[i] = 1 << i  /* It restarts. */
+       :: met = met | 1 << j; DROP(bare, j); bare = bare | (COUNTS(j) && !HOLDS(j)) << j
+       :: earlier = met; bare = 1
+       :: assert(!ENOUGH || HOLDS(0))
+       :: heads != 0 -> heads = heads | 1 << j
+       :: HAS(heads, j) -> spares = spares | 1 << j
+       :: HAS(spares, j) -> heads = heads | 1 << j; DROP(met, j); DROP(earlier, j)  /* A takeover. */
+       :: SIZE(heads) + SIZE(spares) > 1 -> DROP(heads, j); DROP(met, j); DROP(earlier, j)
+       :: SIZE(heads) + SIZE(spares) > 1 -> DROP(spares, j)
        fi;
-       i = 0; j = 0
+       j = 0
      }
   od
 }

@@ -216,6 +216,20 @@ inline make_good(i) {
 #define TESTIFIES(j, i) (HAS(VOTERS(hub[i].set), j) && hub[j].set == hub[i].set)
 #endif
 
+#define NEEDED(i) (SIZE(VOTERS(hub[i].set)) - MAJORITY(hub[i].set) + 1)
+#define AHEAD(i) (hub[i].set -> 0 : hub[0].set | hub[1].set << 1 | hub[2].set << 2 | hub[3].set << 3)
+#if defined(NO_ROLL_CALL)
+#define ROLL_CALLED(i, asked) true
+#elif defined(FEWEST_ANSWERS)
+#define ROLL_CALLED(i, asked) (AHEAD(i) == 0)
+#elif defined(ANY_LEDGER)
+#define ROLL_CALLED(i, asked) (asked == 15)
+#else
+/* Rule: unless intact voters are enough, a recovery hears every region, and adopts the longest
+   ledger and the highest vote. */
+#define ROLL_CALLED(i, asked) (asked == 15 && AHEAD(i) == 0)
+#endif
+
 inline recover(i, asked) {
   count = 0; doubtful = 0; best = 0; y = hub[i].promised;
   for (x : 0 .. 3) {
@@ -232,7 +246,8 @@ inline recover(i, asked) {
     fi
   }
   if
-  :: count - MIN(doubtful, R(hub[i].set)) > SIZE(VOTERS(hub[i].set)) - MAJORITY(hub[i].set) ->
+  :: count - MIN(doubtful, R(hub[i].set)) >= NEEDED(i) &&
+     (count - doubtful >= NEEDED(i) || ROLL_CALLED(i, asked)) ->
      printf("%d recovers, and adopts ballot %d\n", i, best);
      hub[i].promised = y; hub[i].accepted = best; hub[i].disk = intact; hub[i].has_version = true;
      hub[i].doubts = manifest[best] == CHANGE;
@@ -260,14 +275,9 @@ inline confirm(i) {
   fi
 }
 
-/* Faults. One disk at a time may be old, and any number empty. */
+/* Faults. One present voter's disk at a time may be old, as may all others, and any number empty. */
 
-#ifdef FORMER_COPIES
-#define COUNTS_AGAINST_R(j) HAS(VOTERS(chosen[0] == CHANGE), j)
-#else
-/* Rule: an old copy of a former voter's disk counts against r too. */
-#define COUNTS_AGAINST_R(j) true
-#endif
+#define COUNTS_AGAINST_R(j) HAS(VOTERS(chosen[0] == CHANGE) | NEW, j)
 
 inline spoil(i) {
   hub[i].bad = true; hub[i].promised = 0; hub[i].accepted = 0; hub[i].has_version = false;
@@ -283,7 +293,7 @@ inline restart(i) {
   if
   :: hub[i].disk = (hub[i].disk == blank -> blank : restarted)
   :: spoil(i); hub[i].set = 0; hub[i].disk = blank; hub[i].emptied = true; hub[i].old_copy = false
-  :: j < R(chosen[0] == CHANGE) ->
+  :: j < R(chosen[0] == CHANGE) || !COUNTS_AGAINST_R(i) ->
      spoil(i); hub[i].disk = restarted; hub[i].emptied = false; hub[i].old_copy = true;
      if
      :: hub[i].set = 0

@@ -10,6 +10,7 @@
 #include "headwater/site.h"
 #include "ledger/ledger.h"
 #include "ledger/parts.h"
+#include "proto/agreement.pb.h"
 #include "store/store.h"
 
 namespace headwater {
@@ -87,6 +88,9 @@ Status WriteLedger(const ClusterConfig& config, std::uint64_t versions, const Di
     store.journal().AppendManifests(chapter);
     HW_TRY(ledger.File(store.journal()));
   }
+  proto::AcceptorRecord voter;
+  voter.set_epoch(1);
+  store.journal().SaveAcceptor(voter.SerializeAsString(), /*recovered=*/true);
   return {};
 }
 

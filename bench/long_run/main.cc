@@ -12,6 +12,7 @@
 #include "cli/cluster_folder.h"
 #include "headwater/site.h"
 #include "ledger/ledger.h"
+#include "proto/agreement.pb.h"
 #include "store/store.h"
 
 namespace headwater {
@@ -64,11 +65,16 @@ Status WriteDisks(const ClusterFolder& cluster, std::uint64_t versions) {
     head = DigestOf(AsBytes(manifests.back()));
   }
   const std::vector<float> weights_and_momentum(2 * kValues);
+  proto::AcceptorRecord voter;
+  voter.set_epoch(1);
+  voter.set_recovered(true);
   for (const RegionId region : cluster.config.replicas()) {
-    const auto store = Store::Open(cluster.data(region, 0), cluster.dir / "runtime" / "writing",
-                                   DiskOwner::Of(cluster.config, region));
+    const auto store =
+        Store::Open(cluster.data(region, 0), cluster.dir / "runtime" / std::to_string(region),
+                    DiskOwner::Of(cluster.config, region));
     HW_TRY(store);
     (*store)->journal().AppendManifests(manifests);
+    (*store)->journal().SaveAcceptor(voter.SerializeAsString(), /*recovered=*/true);
     HW_TRY((*store)->payloads().Put({head, PayloadKind::kCheckpoint, versions - 1, 1}, 0,
                                     std::as_bytes(std::span(weights_and_momentum))));
     HW_TRY((*store)->payloads().Seal(head));

@@ -165,7 +165,7 @@ class Agreement::Roles {
 
   // The sender's ledger has other voters. If it is the one that is behind, any answer tells it so.
   void OnlyCopyEntries(RegionId from, const Message& message, Instant now) {
-    if (message.changes() > acceptor.record().changes()) recovery.NoticeLaterVoters();
+    if (message.changes() > acceptor.record().changes()) recovery.NoticeRun();
     if (message.changes() < acceptor.record().changes() && !message.has_fetch()) {
       Message reply;
       reply.mutable_reject();
@@ -304,9 +304,7 @@ Status Agreement::Vouch(Instant now) {
   return {};
 }
 
-Result<bool> Agreement::BeginRun(const std::set<RegionId>& removed) {
-  return roles_->recovery.BeginRun(removed);
-}
+Result<bool> Agreement::BeginRun() { return roles_->recovery.BeginRun(); }
 
 bool Agreement::TrustOwnLedger() {
   return roles_->recovered = roles_->recovered || roles_->DiskIsWhole();
@@ -367,9 +365,8 @@ std::string Agreement::waiting_for() const {
   }
   if (std::string reason = roles_->recovery.waiting_for(); !reason.empty()) return reason;
   if (!leader()) {
-    const paxos::Quorum& quorum = roles_->acceptor.quorum();
-    return "there is no leader: an election needs " + std::to_string(quorum.majority()) +
-           " recovered replicas of " + std::to_string(quorum.size());
+    return "there is no leader: an election needs " + std::to_string(roles_->campaign.needs()) +
+           " recovered replicas of " + std::to_string(roles_->acceptor.quorum().size());
   }
   return recovered() ? "" : "the ledger is catching up with the leader's";
 }

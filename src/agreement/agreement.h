@@ -35,6 +35,12 @@ class AgreementHost {
   [[nodiscard]] virtual bool MaySkip() const { return true; }
   // Whether Holds can answer yet. Until then, the hub only repairs old entries and serves them.
   [[nodiscard]] virtual bool Informed() const { return true; }
+  [[nodiscard]] virtual proto::Machines Machines() const { return {}; }
+  // These two are as in the cluster file.
+  [[nodiscard]] virtual bool Removed(RegionId /*region*/) const { return false; }
+  [[nodiscard]] virtual std::string RegionName(RegionId region) const {
+    return "region " + std::to_string(region);
+  }
 };
 
 struct AgreementConfig {
@@ -77,9 +83,9 @@ class Agreement {
   // versions may be lost.
   Status Vouch(Instant now);
   // An operator says that the run is new, so an empty disk may count as a formatted one. That needs
-  // an answer from every region that isn't removed. Returns true, and changes
-  // nothing, if any has a vote or an entry.
-  Result<bool> BeginRun(const std::set<RegionId>& removed = {});
+  // an answer from every machine of every region that isn't removed. It changes nothing if any has
+  // a part of a run: it returns true if that is a head, and otherwise fails.
+  Result<bool> BeginRun();
   // Whether Vouch would succeed, and has not yet.
   [[nodiscard]] bool may_be_vouched_for() const;
   // Whether it recovers, and too few replicas answer for that.

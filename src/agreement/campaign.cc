@@ -55,6 +55,12 @@ Ballot Campaign::Win() {
       acceptor_.voter_id());
 }
 
+// A replica that was still calling the roll would find a run, and count as a lost disk.
+std::uint32_t Campaign::needs() const {
+  const bool first = acceptor_.record().promised() == 0 && acceptor_.ledger().size() == 0;
+  return first ? acceptor_.quorum().size() : acceptor_.quorum().majority();
+}
+
 std::optional<Ballot> Campaign::Advance(Instant now) {
   if (invited_) return Win();
   if (!Due(now)) return std::nullopt;
@@ -67,7 +73,7 @@ std::optional<Ballot> Campaign::Advance(Instant now) {
   std::erase_if(supported_at_,
                 [now](const auto& each) { return now >= each.second + kMajoritySilence; });
   supported_at_[acceptor_.voter_id()] = now;
-  if (supported_at_.size() >= acceptor_.quorum().majority()) return Win();
+  if (supported_at_.size() >= needs()) return Win();
   if (now >= canvass_at_) {
     canvass_at_ = now + kHeartbeat;
     Message message;

@@ -24,6 +24,8 @@ class Campaign {
   void ForgetHandover() { invited_ = false; }
   // The ballot to take, once a majority supports it. Requires a voter that is not leading.
   std::optional<Ballot> Advance(Instant now);
+  // How many replicas must support it.
+  [[nodiscard]] std::uint32_t needs() const;
 
  private:
   [[nodiscard]] bool Due(Instant now);

@@ -1,11 +1,14 @@
 #include "agreement/recovery.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "agreement/epochs.h"
 #include "agreement/timing.h"
 #include "base/check.h"
+#include "base/try.h"
 
 namespace headwater::paxos {
 namespace {
@@ -14,19 +17,26 @@ std::string MoreReplicas(std::size_t count) {
   return std::to_string(count) + (count == 1 ? " more replica" : " more replicas");
 }
 
+std::string Listed(std::span<const std::string> names) {
+  constexpr std::size_t kMostNamed = 6;
+  if (names.size() <= kMostNamed) return fmt::format("{}", fmt::join(names, ", "));
+  return fmt::format("{} and {} more", fmt::join(names.first(kMostNamed), ", "),
+                     names.size() - kMostNamed);
+}
+
 }  // namespace
 
 Recovery::Recovery(Acceptor& acceptor, DiskTrust trust, std::optional<MachineId> machine)
     : acceptor_(acceptor),
       machine_(machine),
       process_(acceptor.Random()),
-      intact_(acceptor.voter()) {
+      intact_(acceptor.voter()),
+      roll_call_(acceptor) {
   if (!acceptor.replica() || intact_) return;
-  roll_call_.OnAnswer(acceptor.self(), acceptor.ledger().size());
-  // A process may have ended in the middle of the first start.
+  // The first start may outlast a process, or a boot.
   const proto::AcceptorRecord& record = acceptor.record();
-  const bool formatted = trust == DiskTrust::kFormatted ||
-                         (trust == DiskTrust::kCurrent && record.epoch() == 0 && !record.blank());
+  const bool formatted = record.epoch() == 0 && !record.blank() &&
+                         (trust != DiskTrust::kMaybeOld || acceptor.ledger().size() == 0);
   Begin(formatted && record.changes() == 0 ? Stage::kIntroducing : Stage::kLearning);
 }
 
@@ -39,9 +49,7 @@ void Recovery::OnVotersChanged(bool has_served) {
   Begin(intact_ || displaced_ || !acceptor_.replica() ? Stage::kDone : Stage::kLearning);
 }
 
-// The epochs of other voters say nothing of this replica's past. Without this, formatted disks
-// could copy the entries before the change, and choose another in its place.
-void Recovery::NoticeLaterVoters() {
+void Recovery::NoticeRun() {
   if (stage_ != Stage::kIntroducing) return;
   acceptor_.Edit().set_blank(true);
   acceptor_.Save();
@@ -53,6 +61,7 @@ void Recovery::Begin(Stage stage) {
   round_ = acceptor_.Random();
   poll_at_ = {};
   witnesses_.clear();
+  roll_call_.BeginRound();
 }
 
 void Recovery::TakeEpoch(std::uint64_t epoch) {
@@ -123,15 +132,15 @@ void Recovery::OnRecover(RegionId from, const Message::Recover& request) {
   Message reply;
   Message::Testimony& testimony = *reply.mutable_testimony();
   testimony.set_round(request.round());
+  testimony.set_process(process_);
+  *testimony.mutable_machines() = acceptor_.host().Machines();
   if (!acceptor_.replica()) {
-    // A spare's empty disk says nothing of what its region holds.
-    if (machine_.value_or(0) == 0 || acceptor_.ledger().size() > 0) acceptor_.Send(from, reply);
-    return;
+    if (!acceptor_.record().blank()) testimony.set_disk(Message::Testimony::RESTARTED);
+    return acceptor_.Send(from, reply);
   }
   acceptor_.Save();
   InspectOwnDisk();
   const Witness& own = witnesses_.at(acceptor_.voter_id());
-  testimony.set_process(process_);
   testimony.set_disk(own.disk);
   testimony.set_tenure(own.tenure);
   *testimony.mutable_accepted() = own.report.accepted;
@@ -141,7 +150,7 @@ void Recovery::OnRecover(RegionId from, const Message::Recover& request) {
 void Recovery::OnTestimony(RegionId region, const Message& message, Instant now) {
   const Message::Testimony& testimony = message.testimony();
   if (stage_ == Stage::kDone || testimony.round() != round_) return;
-  roll_call_.OnAnswer(region, message.ledger_size());
+  roll_call_.OnAnswer(region, message);
   const std::optional<VoterId> voter_id = acceptor_.quorum().VoterIdOf(region);
   if (!voter_id) return;
   const VoterId from = *voter_id;
@@ -169,11 +178,10 @@ void Recovery::Advance(Instant now) {
                   [now](const auto& each) { return now > each.second.heard_at + kAnswerLasts; });
   }
   InspectOwnDisk();
-  if (stage_ == Stage::kIntroducing && roll_call_.IsOver(acceptor_.regions(), now) &&
-      reports().size() >= acceptor_.quorum().majority()) {
-    TakeEpoch(kFirstEpoch);
-    acceptor_.Edit().clear_emptied();
-    Finish();
+  if (stage_ == Stage::kIntroducing) {
+    Introduce();
+  } else if (NeedRollCall(reports()) && Awaited().empty() && !roll_call_.simultaneous()) {
+    Begin(stage_);
   }
   if (stage_ == Stage::kLearning && MayBeHead() && MayAnnounce()) {
     Announce();
@@ -191,25 +199,50 @@ void Recovery::Advance(Instant now) {
 void Recovery::Poll() {
   Message request;
   request.mutable_recover()->set_round(round_);
-  acceptor_.SendToReplicas(request);
-  if (acceptor_.ledger().size() > 0 && stage_ != Stage::kIntroducing) return;  // No roll call.
   for (RegionId region = 0; region < acceptor_.regions(); ++region) {
-    if (!acceptor_.quorum().VoterIdOf(region)) acceptor_.Send(region, request);
+    if (region != acceptor_.self()) acceptor_.Send(region, request);
   }
+}
+
+void Recovery::Introduce() {
+  if (roll_call_.found_run()) return NoticeRun();
+  if (!CheckRunIsNew().ok()) return;
+  if (!roll_call_.simultaneous()) return Begin(stage_);
+  TakeEpoch(kFirstEpoch);
+  acceptor_.Edit().clear_emptied();
+  Finish();
+}
+
+Status Recovery::CheckRunIsNew() const {
+  if (const std::vector<std::string> holders = roll_call_.Holders(); !holders.empty()) {
+    return Error{ErrorCode::kRefused,
+                 fmt::format("no run can begin while a part of one is left on {}. Save its model "
+                             "with `headwater verify --export`. To start over, stop each such "
+                             "machine and move its data folder away",
+                             Listed(holders))};
+  }
+  const std::vector<std::string> silent = roll_call_.Silent(RollCall::Question::kIsRunNew);
+  if (silent.empty()) return {};
+  return Error{
+      ErrorCode::kUnavailable,
+      fmt::format(
+          "the first start needs to hear from {}, since any machine may hold the run. "
+          "Start every machine, spares too, or take the missing ones out of the cluster file",
+          Listed(silent))};
 }
 
 // An announcement ends the vote of another machine, which may yet return with a current disk. So it
 // waits for the long part of a takeover, the fetch.
 bool Recovery::MayAnnounce() const {
   if (!machine_ || MachineOfEpoch(acceptor_.newest_epoch(acceptor_.voter_id())) == *machine_)
-    return Shortfall(reports()) == 0;
-  return Shortfall(acceptor_.Usable(reports())) == 0 && acceptor_.Backs(nullptr);
+    return Suffice(reports());
+  return Suffice(acceptor_.Usable(reports())) && acceptor_.Backs(nullptr);
 }
 
 void Recovery::TryToAdopt() {
   const std::vector<Report> usable = acceptor_.Usable(reports());
   for (std::size_t count = 1; count <= usable.size(); ++count) {
-    if (Shortfall(std::span(usable).first(count)) > 0) continue;
+    if (!Suffice(std::span(usable).first(count))) continue;
     const proto::Proposal& inherited = usable[count - 1].accepted;
     const proto::Manifest manifest = ManifestOf(inherited.manifest());
     // Others will count on this replica for the bytes behind whatever it says it has.
@@ -264,26 +297,15 @@ void Recovery::Vouch() {
   vouched_ = true;
 }
 
-// If this replica's vote has helped to choose anything, another replica still has that vote or the
-// entry, unless too many disks are lost. So an operator's mistake can't make an empty disk vote.
-Result<bool> Recovery::BeginRun(const std::set<RegionId>& removed) {
-  const std::vector<Report> heard = reports();
-  const auto has_past = [](const Report& report) {
-    return report.ledger_size > 0 || report.accepted.ballot() != 0;
-  };
-  if (acceptor_.ledger().size() > 0 || std::ranges::any_of(heard, has_past)) return true;
-  if (roll_call_.found_ledger()) return true;
+// The word does no more than a format, so the roll call decides.
+Result<bool> Recovery::BeginRun() {
+  if (roll_call_.found_run()) return true;
   if (intact_) return false;
   if (machine_.value_or(0) != 0) {
     return Error{ErrorCode::kUnavailable,
                  "a spare has stripe 0; start the machine with --stripe 0"};
   }
-  if (const std::size_t missing = acceptor_.quorum().size() - heard.size(); missing > 0)
-    return Error{ErrorCode::kUnavailable, "it needs to hear from " + MoreReplicas(missing)};
-  if (const auto silent = roll_call_.CountSilent(acceptor_.regions(), removed); silent > 0) {
-    return Error{ErrorCode::kUnavailable,
-                 "it needs to hear from " + std::to_string(silent) + " more of the other hubs"};
-  }
+  HW_TRY(CheckRunIsNew());
   // One that has had an epoch may have promised something, and recovers from the others.
   if (stage_ == Stage::kLearning && acceptor_.newest_epoch(acceptor_.voter_id()) == 0)
     Begin(Stage::kIntroducing);
@@ -350,17 +372,39 @@ std::uint32_t Recovery::Shortfall(const DiskCount& count) const {
   return machine_ ? std::max(usual, quorum.TenureShortfall(count)) : usual;
 }
 
-bool Recovery::unanswered() const { return stage_ != Stage::kDone && Shortfall(reports()) > 0; }
+// The limit r holds only among the present voters. Any number of former ones may be on old disks,
+// and take themselves for the voters still. A lone voter never gets others.
+bool Recovery::NeedRollCall(std::span<const Report> reports) const {
+  const Quorum& quorum = acceptor_.quorum();
+  return stage_ != Stage::kClaiming && quorum.size() > 1 && Shortfall(reports) == 0 &&
+         quorum.Shortfall({.intact = Count(reports).intact}) > 0;
+}
+
+bool Recovery::Suffice(std::span<const Report> reports) const {
+  if (!NeedRollCall(reports)) return Shortfall(reports) == 0;
+  const auto answered = std::ranges::count_if(acceptor_.quorum().replicas(),
+                                              std::bind_front(&RollCall::Heard, &roll_call_));
+  return roll_call_.Silent(RollCall::Question::kHowFar).empty() && roll_call_.simultaneous() &&
+         roll_call_.longest_ledger() == acceptor_.ledger().size() &&
+         std::ssize(reports) == answered + 1;
+}
+
+std::vector<std::string> Recovery::Awaited() const {
+  if (!NeedRollCall(reports())) return {};
+  return roll_call_.Silent(RollCall::Question::kHowFar);
+}
+
+bool Recovery::unanswered() const {
+  return stage_ != Stage::kDone && (Shortfall(reports()) > 0 || !Awaited().empty());
+}
 
 std::string Recovery::waiting_for() const {
   if (stage_ == Stage::kDone) return {};
   const Quorum& quorum = acceptor_.quorum();
   const std::vector<Report> heard = reports();
   if (stage_ == Stage::kIntroducing) {
-    const std::size_t missing =
-        quorum.majority() - std::min<std::size_t>(heard.size(), quorum.majority());
-    if (missing == 0) return "the first start gives the other regions a few seconds to answer";
-    return "the first start needs to hear from " + MoreReplicas(missing);
+    const Status is_new = CheckRunIsNew();
+    return is_new.ok() ? "the first start is asking every hub again" : is_new.error().message;
   }
   if (!MayBeHead()) {
     return "with two replicas, no spare can take stripe 0; start the machine that has --stripe 0";
@@ -371,6 +415,15 @@ std::string Recovery::waiting_for() const {
            (vouched_ ? ", to be sure that no spare has taken its place"
                      : ", since a restarted disk may be an old copy");
   }
+  if (const std::vector<std::string> awaited = Awaited(); !awaited.empty()) {
+    return fmt::format(
+        "recovery needs to hear from {}, since several disks may be old copies from before a "
+        "change of voters. Otherwise remove a region that is gone, or run `headwater vouch` for "
+        "each restarted voter whose disk is no old copy",
+        Listed(awaited));
+  }
+  if (Shortfall(heard) > 0 && !roll_call_.found_run() && !roll_call_.Holders().empty())
+    return "recovery can't finish, and " + CheckRunIsNew().error().message;
   const DiskCount count = Count(heard);
   const DiskCount vouched{count.intact + count.restarted + (DiscountsOwnDisk() ? 1 : 0)};
   if (Shortfall(count) > 0 && Shortfall(vouched) == 0) {

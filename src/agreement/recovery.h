@@ -22,8 +22,8 @@ class Recovery {
   void NoticeOwnPast(bool has_served);
   // A recovery is valid only for one set of voters.
   void OnVotersChanged(bool has_served);
-  // Another hub's ledger has a change of voters that this one lacks.
-  void NoticeLaterVoters();
+  // Another hub has a part of the run, so a formatted disk is only an empty one.
+  void NoticeRun();
   void OnRecover(RegionId from, const Message::Recover& request);
   void OnTestimony(RegionId region, const Message& message, Instant now);
   void Advance(Instant now);
@@ -33,7 +33,7 @@ class Recovery {
   // Requires that nothing is against it.
   void Vouch();
   // As Agreement::BeginRun.
-  Result<bool> BeginRun(const std::set<RegionId>& removed);
+  Result<bool> BeginRun();
 
   [[nodiscard]] bool displaced() const { return displaced_; }
   // Whether it has an operator's word, and still recovers.
@@ -47,7 +47,7 @@ class Recovery {
   using Disk = Message::Testimony::Disk;
 
   enum class Stage {
-    kIntroducing,  // Newly formatted: asks every region whether this replica has run before.
+    kIntroducing,  // Newly formatted: asks every region whether the run is new.
     kLearning,     // Asks for its highest epoch.
     kAnnouncing,   // Has the next one recorded, and gathers promises and votes.
     kClaiming,     // With spares: has it recorded that the replica is on this disk now.
@@ -67,6 +67,7 @@ class Recovery {
   // Returns whether another machine has moved the replica onto its own disk.
   bool NoticeLostTenure();
   void InspectOwnDisk();
+  void Introduce();
   void TryToAdopt();
   void ClaimTenure();
   void Finish();
@@ -83,6 +84,13 @@ class Recovery {
   [[nodiscard]] std::uint32_t Shortfall(std::span<const Report> reports) const {
     return Shortfall(Count(reports));
   }
+  [[nodiscard]] bool NeedRollCall(std::span<const Report> reports) const;
+  // Whether these show all that this replica can have promised.
+  [[nodiscard]] bool Suffice(std::span<const Report> reports) const;
+  // Empty unless only the roll call holds up this recovery.
+  [[nodiscard]] std::vector<std::string> Awaited() const;
+  // Why the run can't be taken for a new one, though no head has a part of it.
+  [[nodiscard]] Status CheckRunIsNew() const;
 
   Acceptor& acceptor_;
   std::optional<MachineId> machine_;

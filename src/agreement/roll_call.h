@@ -1,44 +1,55 @@
-// Asks every region whether a run is new. The cluster file's voters can't tell by themselves, since
-// their empty disks don't know who has been promoted.
+// What every region holds. An empty or old disk doesn't know who votes now, so the voters that it
+// knows of can't tell that the run is new, or has gone no further. Nor can silence, however long.
 #pragma once
 
-#include <algorithm>
+#include <cstdint>
 #include <map>
-#include <optional>
-#include <set>
+#include <string>
+#include <vector>
 
-#include "agreement/timing.h"
-#include "base/ids.h"
+#include "agreement/acceptor.h"
 
 namespace headwater::paxos {
 
 class RollCall {
  public:
-  // Only a hub that knows of no change of voters answers.
-  void OnAnswer(RegionId from, std::uint64_t ledger_size) { ledger_sizes_[from] = ledger_size; }
+  enum class Question {
+    kIsRunNew,  // Any machine's copy says no.
+    kHowFar,    // Has the run gone? A head knows, unless its disk is empty or a spare's copy.
+  };
 
-  [[nodiscard]] bool found_ledger() const {
-    return std::ranges::any_of(ledger_sizes_, [](const auto& each) { return each.second > 0; });
-  }
-  [[nodiscard]] std::uint32_t CountSilent(std::uint32_t regions,
-                                          const std::set<RegionId>& removed) const {
-    std::uint32_t silent = 0;
-    for (RegionId region = 0; region < regions; ++region) {
-      if (!ledger_sizes_.contains(region) && !removed.contains(region)) ++silent;
-    }
-    return silent;
-  }
-  // Whether formatted disks have waited enough. A silent region may hold the run, but it may as
-  // well be late for a new one.
-  bool IsOver(std::uint32_t regions, Instant now) {
-    if (!began_at_) began_at_ = now;
-    const std::uint32_t silent = CountSilent(regions, {});
-    return silent == 0 || now >= *began_at_ + (silent == 1 ? kRollCallForOne : kRollCall);
-  }
+  explicit RollCall(const Acceptor& acceptor) : acceptor_(acceptor) {}
+
+  void BeginRound();
+  // Requires a testimony of this round.
+  void OnAnswer(RegionId from, const Message& message);
+
+  [[nodiscard]] bool Heard(RegionId region) const { return answers_.contains(region); }
+  // Names the hubs and machines that have yet to answer.
+  [[nodiscard]] std::vector<std::string> Silent(Question question) const;
+  // Whether all who answered were running when the round began. Otherwise what one has lost may
+  // have gone to another that had answered already.
+  [[nodiscard]] bool simultaneous() const;
+
+  // These three cover this region too.
+  [[nodiscard]] std::uint64_t longest_ledger() const;
+  // Whether any head has an entry or a vote.
+  [[nodiscard]] bool found_run() const;
+  // Names the machines that have a part of a run on their disks.
+  [[nodiscard]] std::vector<std::string> Holders() const;
 
  private:
-  std::map<RegionId, std::uint64_t> ledger_sizes_;
-  std::optional<Instant> began_at_;
+  struct Answer {
+    std::uint64_t ledger_size = 0;
+    Message::Testimony testimony;
+  };
+
+  void AddNames(RegionId region, const google::protobuf::RepeatedField<std::uint32_t>& machines,
+                std::vector<std::string>& names) const;
+
+  const Acceptor& acceptor_;
+  std::map<RegionId, Answer> answers_;
+  std::map<RegionId, std::uint64_t> earlier_;  // The last process that answered before this round.
 };
 
 }  // namespace headwater::paxos

@@ -1,4 +1,4 @@
-// Agreement's timers. They suit round trips of up to 0.5 s. Only the roll call's bear on safety.
+// Agreement's timers. They suit round trips of up to 0.5 s. None bears on safety.
 #pragma once
 
 #include <chrono>
@@ -33,10 +33,6 @@ inline constexpr Duration kPatienceLasts = std::chrono::seconds(60);
 inline constexpr Duration kRecoveryPoll = std::chrono::milliseconds(500);
 // How long a machine that waits to announce itself believes that a replica will answer again.
 inline constexpr Duration kAnswerLasts = std::chrono::seconds(2);
-// How long a first start waits for silent regions, in case its disks were formatted by mistake.
-inline constexpr Duration kRollCall = std::chrono::seconds(6);
-// One region is often late, and is seldom a majority of the voters.
-inline constexpr Duration kRollCallForOne = std::chrono::seconds(2);
 inline constexpr Duration kFetchTimeout = std::chrono::seconds(1);
 
 }  // namespace headwater::paxos

@@ -17,6 +17,7 @@
 #include "hub/life/life_cycle.h"
 #include "hub/lobby.h"
 #include "hub/machine_status.h"
+#include "hub/run_finder.h"
 #include "hub/running_head.h"
 #include "hub/running_worker.h"
 #include "hub/spare_port.h"
@@ -309,6 +310,7 @@ class Machine final : public Hub {
     show_files_at_ = Clock::now() + kShowFilesEvery;
     proto::MachineFiles files = FilesOf(*config, options_.live->refused(), options_.tls.health());
     files.set_disk_failure(DiskFailure());
+    run_finder_.Describe(files);
     const Rates rates = monitor_->rates();
     files.set_out_mbit_s(static_cast<float>(rates.out_mbit_s));
     files.set_in_mbit_s(static_cast<float>(rates.in_mbit_s));
@@ -323,6 +325,7 @@ class Machine final : public Hub {
   const std::unique_ptr<WatchedFiles> files_;
   MachineDisk disk_;
   const std::unique_ptr<Peers> peers_;
+  RunFinder run_finder_{options_.data_dir};
   std::unique_ptr<Keeper> keeper_;  // In a region with spares.
   std::unique_ptr<Monitor> monitor_;
   std::optional<Gathering> gathering_;

@@ -56,7 +56,8 @@ class RunningHead final : private HubView, public StripeHost {
                               const Rates rates = assignment().monitor.rates();
                               return std::max(rates.mean_out_mbit_s, rates.mean_in_mbit_s) *
                                      config().stripes;
-                            }});
+                            },
+                            [this] { return assignment().peers.Roll(); }});
     options.live->Hear(head_->voter_desk().voters());
     life_.OnProgress({.votes = head_->agreement().may_vote()});
     Take(links_->crew().TakeTurn().value());
@@ -508,12 +509,7 @@ class RunningHead final : private HubView, public StripeHost {
   }
 
   Result<bool> BeginRun() override {
-    const auto config = assignment().options.live->get();
-    std::set<RegionId> removed;
-    for (RegionId region = 0; region < config->regions.size(); ++region) {
-      if (config->regions[region].removed) removed.insert(region);
-    }
-    Result<bool> has_begun = Ask([this, removed] { return head_->BeginRun(removed); });
+    Result<bool> has_begun = Ask([this] { return head_->BeginRun(); });
     // All disks of a new run are new, so none could tell another who is revoked.
     const TlsContext& tls = assignment().options.tls;
     if (has_begun.ok() && !*has_begun && tls.in_doubt()) HW_TRY(tls.TrustRevocations());

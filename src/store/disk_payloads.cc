@@ -129,6 +129,20 @@ std::map<std::string, std::shared_ptr<DiskPayloads::Payload>> DiskPayloads::Skim
   return skimmed;
 }
 
+Result<bool> DiskPayloads::HasTrainedVersion() {
+  const auto names = files_.List(folder_);
+  if (!names.ok() && names.error().code == ErrorCode::kNotFound) return false;
+  HW_TRY(names);
+  for (const std::string& name : *names) {
+    if (!name.ends_with(kSealed)) continue;
+    const auto found = ReadFile(folder_ / name, kSmallShardBytes);
+    HW_TRY(found);
+    if (found->payload && found->payload->id.version > 0) return true;
+    HW_TRY(found->unread);
+  }
+  return false;
+}
+
 Status DiskPayloads::Clear() {
   HW_TRY(RemoveAll({kPart, kSealed, kAside}));
   return files_.SyncFolder(folder_);

@@ -35,6 +35,8 @@ class DiskPayloads final : public PayloadStore {
   Status Load(bool only_marked);
   // Checks one sealed file, in place of Load.
   Status LoadSealed(const Digest& name) { return LoadFile(PathOf(name, true), false); }
+  // Whether any sealed file is of a version after the first. It reads only labels.
+  Result<bool> HasTrainedVersion();
   // Deletes every payload, in place of Load.
   Status Clear();
   // Moves to another such folder the sealed payloads that it lacks. Call nothing afterwards.

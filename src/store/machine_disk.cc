@@ -107,6 +107,28 @@ Result<std::vector<FoundStore>> InspectMachine(const Path& data_dir, FileSystem&
   return stores;
 }
 
+Result<bool> HoldsRun(const Path& data_dir) {
+  FileSystem& files = FileSystem::Real();
+  const auto names = files.List(data_dir);
+  if (!names.ok() && names.error().code == ErrorCode::kNotFound) return false;
+  HW_TRY(names);
+  std::vector<Path> folders{data_dir};
+  for (StripeId stripe = 0; stripe < kMaxStripes; ++stripe) {
+    for (const Path& folder : {data_dir / StripeFolderName(stripe), CopyIn(data_dir, stripe)}) {
+      if (std::ranges::count(*names, folder.filename().string()) > 0) folders.push_back(folder);
+    }
+  }
+  for (const Path& folder : folders) {
+    Result<bool> trained = PayloadsToRead(folder)->HasTrainedVersion();
+    if (!trained.ok() || *trained) return trained;
+    const Result<LedgerScan> ledger = ScanLedger(files, folder, ScanFrom::kSnapshot);
+    HW_TRY(ledger);
+    if (ledger->has_entries) return true;
+    HW_TRY(ledger->unread);
+  }
+  return false;
+}
+
 StripeFiles::StripeFiles(const Path& data_dir, MachineId machine, StripeId stripe)
     : folders_{StoreIn(data_dir, machine, stripe), CopyIn(data_dir, stripe)} {}
 

@@ -28,6 +28,10 @@ struct FoundStore {
 Result<std::vector<FoundStore>> InspectMachine(const Path& data_dir,
                                                FileSystem& files = FileSystem::Real());
 
+// Whether any store or copy has a ledger's entry or a trained version. First weights don't count,
+// as a site may offer them before the run begins. It takes no lock, and writes nothing.
+Result<bool> HoldsRun(const Path& data_dir);
+
 // What a machine has of a stripe, in its store and in its copy. It takes no lock, and writes
 // nothing.
 class StripeFiles {

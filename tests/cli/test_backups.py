@@ -42,6 +42,7 @@ def test_a_run_of_another_shape_gets_the_same_values_though_one_hub_alone_has_th
     hubs.kill(*hubs.processes)
     options = ("--from-backup", tmp_path / "backups")
     with Hubs(tmp_path / "second", "beat = 0.2", options=options) as second:
+        second.call_roll()
         for region in ("north", "east"):
             shutil.copytree(second.folder / "first-backup", second.home(region) / "first-backup")
         damaged = second.home("east") / "first-backup/part-1"

@@ -2,9 +2,9 @@
 
 import shutil
 
+import pytest
 from command import REGIONS, eventually, objects, output, refusal
 from hubs import Hubs
-from known_bug import known_bug
 
 
 def empty(hubs, *regions):
@@ -29,7 +29,7 @@ def test_a_new_run_with_a_hub_that_does_not_vote_begins(tmp_path):
         hubs.advance("south")
 
 
-def test_a_bare_majority_that_is_formatted_late_begins_and_the_others_follow(tmp_path):
+def test_voters_that_are_formatted_late_begin_once_the_others_are_up(tmp_path):
     late = ("south", "polar")
     with Hubs(tmp_path, "beat = 0.3", regions=(*REGIONS, *late), non_voters=late) as hubs:
         empty(hubs, "north", "east")
@@ -40,9 +40,9 @@ def test_a_bare_majority_that_is_formatted_late_begins_and_the_others_follow(tmp
             output("format", hubs.home(region), "--region", region)
             hubs.serve(region)
         hubs.site("oslo", "north")
-        hubs.advance("north")
+        waits_for(hubs, "north", "the first start needs to hear from west, south, polar")
         hubs.serve_all("west", *late)
-        for region in ("west", *late):
+        for region in hubs.regions:
             hubs.advance(region)
         eventually(lambda: hubs.status("west").get("voting"))
 
@@ -58,7 +58,7 @@ def test_a_run_is_not_begun_again_while_its_holder_waits_for_a_machine(tmp_path)
         hubs.serve("south")
         waits_for(hubs, "north", "headwater begin")
         waits_for(hubs, "south", "stripe 1")
-        eventually(lambda: "1 more of the other" in refusal("begin", hubs.folder, "--timeout-s=3"))
+        eventually(lambda: "hear from south" in refusal("begin", hubs.folder, "--timeout-s=3"))
         assert eventually(lambda: hubs.status("north"))["ledger_size"] == 0
 
         hubs.serve("south", 1)
@@ -113,12 +113,50 @@ def test_a_formatted_majority_that_hears_no_other_hub_begins_no_second_history(t
             output("format", hubs.home(region), "--region", region)
             hubs.serve(region)
         hubs.site("lima", "east")
-        eventually(
-            lambda: (
-                (east := hubs.status("east")).get("ledger_size")
-                or "recovery" in east.get("waiting_for", "")
+        waits_for(hubs, "east", "the first start needs to hear from north")
+        hubs.serve("north")
+        waits_for(hubs, "east", "recovery can't finish")
+        sizes = lambda: {hubs.status(region).get("ledger_size") for region in REGIONS}  # noqa: E731
+        eventually(lambda: len(sizes()) == 1)
+        assert not eventually(lambda: hubs.status("east"))["voting"]
+
+
+@pytest.mark.parametrize("formats", [False, True])
+@pytest.mark.parametrize("stripes", [1, 2])
+def test_no_run_begins_over_the_copy_of_a_spare_or_a_worker(tmp_path, stripes, formats):
+    with Hubs(tmp_path, "beat = 0.3", stripes, 2 - stripes, regions=["north"]) as hubs:
+
+        def is_refused(reason):
+            if formats:
+                return waits_for(hubs, "north", reason)
+            return eventually(lambda: reason in refusal("begin", hubs.folder, "--timeout-s=2"))
+
+        def clear(machine):
+            hubs.kill(machine)
+            shutil.rmtree(hubs.home("north") / "data" / machine)
+
+        hubs.begin("north")
+        if hubs.spares:
+            hubs.serve("north", 1)
+            hubs.logs("north@1", "is warm")
+        hubs.kill("oslo", "north@1")
+        clear("north")
+        if formats:
+            shutil.rmtree(hubs.home("north") / "formatted")
+            output("format", hubs.home("north"), "--region=north")
+        hubs.serve("north")
+        if hubs.spares:
+            is_refused("needs to hear from machine 1 of north")
+        hubs.serve("north", 1)
+        is_refused("is left on machine 1 of north")
+        waits_for(hubs, "north", "is left on machine 1 of north")
+
+        clear("north@1")
+        hubs.serve("north", 1)
+        if not formats:
+            eventually(
+                lambda: "is left on" not in hubs.status("north").get("waiting_for", "is left on")
             )
-        )
-        east = eventually(lambda: hubs.status("east"))
-        with known_bug("east and west can't tell this from a new run whose third hub is late"):
-            assert east["ledger_size"] == 0
+            output("begin", hubs.folder, "--timeout-s=100")
+        hubs.site("lima", "north")
+        hubs.advance("north")

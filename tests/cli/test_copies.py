@@ -111,6 +111,7 @@ def test_a_spare_replaces_a_head_whose_fsync_takes_longer_than_a_period(make, tm
     cluster = make(1, 1)
     cluster.serve("north", under=preloading(SLOW_FSYNC % (tmp_path / "slow"), tmp_path))
     cluster.serve_all("east", "west")
+    cluster.call_roll()
     cluster.site("oslo", "north")
     cluster.site("riga", "west")
     cluster.advances()

@@ -251,6 +251,7 @@ def test_a_capped_hub_outlasts_strangers_and_a_broken_site(hubs):
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     hub = hubs.serve("north", under=("prlimit", f"--data={512 * MIB}", "--nofile=1024:1024"))
     hubs.serve("east")
+    hubs.call_roll()
     hubs.site("oslo", "north")
     hubs.advance("north")
     idle_mib = peak_mib(hub)

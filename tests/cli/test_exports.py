@@ -187,6 +187,7 @@ def north_is_down(tmp_path):
     listed = json.dumps([{"name": "w", "buffer": False, "aliases": []}])
     save_file({"w": np.ones(4_000_000, np.float32)}, given, {"headwater.tensors": listed})
     with Hubs(tmp_path, options=["--budget-mbit-s=1", "--from", given]) as hubs:
+        hubs.call_roll()
         for region in ("east", "west"):
             shutil.copy(hubs.folder / FIRST, hubs.home(region))
         hubs.serve_all("east", "west")

@@ -94,6 +94,7 @@ def test_a_hub_goes_on_and_stops_while_nobody_reads_its_log_and_outlives_a_hangu
     words = ["serve", hubs.root / "north", "--region=north", "--runtime", hubs.root / "runtime"]
     hubs.processes["north"] = subprocess.Popen([BIN / "headwater", *words], stderr=writer)
     hubs.serve("east")
+    hubs.call_roll()
     hubs.site("oslo", "north")
     hubs.advance("north")
     hubs.processes["north"].send_signal(signal.SIGHUP)
@@ -107,6 +108,7 @@ def test_a_hub_goes_on_and_stops_while_nobody_reads_its_log_and_outlives_a_hangu
 def test_sites_leave_a_hub_the_descriptors_for_its_disk_its_peers_and_its_operator(hubs):
     hubs.serve("north", under=("prlimit", "--nofile=96"))
     hubs.serve("east")
+    hubs.call_roll()
     hubs.site("oslo", "north")
     hubs.advance("north")
     key = hubs.folder / "credentials/site-north.pem"
@@ -126,6 +128,7 @@ def test_sites_leave_a_hub_the_descriptors_for_its_disk_its_peers_and_its_operat
 def test_silent_connections_leave_a_hub_the_descriptors_for_its_disk(hubs, port):
     hubs.serve("north", under=("prlimit", "--nofile=200"))
     hubs.serve("east")
+    hubs.call_roll()
     hubs.site("oslo", "north")
     hubs.advance("north")
     with contextlib.ExitStack() as crowd:
@@ -141,6 +144,7 @@ def test_silent_connections_leave_a_hub_the_descriptors_for_its_disk(hubs, port)
 def test_a_model_too_large_for_a_hub_is_refused_and_a_smaller_one_trains(hubs):
     hubs.serve("north", under=("prlimit", f"--data={768 << 20}"))
     hubs.serve("east")
+    hubs.call_roll()
     assert hubs.site("big", "north", values=40_000_000).wait(120) == 1
     assert "`headwater plan` says" in hubs.log("big")
     hubs.site("small", "north")

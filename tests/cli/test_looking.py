@@ -101,6 +101,7 @@ def test_status_names_each_machine_whose_file_is_behind(tmp_path):
 
 def test_status_names_a_credential_that_has_expired(tmp_path):
     with Hubs(tmp_path) as hubs:
+        hubs.call_roll()
         output("issue", hubs.folder, "--region=west", "--hub", "--days=0.00001")
         hubs.give("west")
         hubs.serve_all()

@@ -340,6 +340,7 @@ def test_a_hub_refuses_a_file_that_drops_a_region_with_books(lone):
 
 def test_a_slip_that_the_other_hubs_refused_may_be_put_right(tmp_path):
     with Hubs(tmp_path, "beat = 0.2") as hubs:
+        hubs.call_roll()
         output("add-region", hubs.folder, "--region=lima", "--budget-mbit-s=100")
         hubs.give(*hubs.regions)
         file = hubs.home("west") / "cluster.toml"

@@ -32,6 +32,7 @@ def test_a_spare_from_before_format_again_is_refused_and_fences_nobody(tmp_path)
             shutil.rmtree(hubs.disk(0, region))
             output("format", hubs.folder, "--region", region, "--again")
         hubs.serve_all()
+        hubs.call_roll()
         hubs.site("bergen", "north")
         hubs.advances()
         assert hubs.serve("north", 1).wait(120) == 1
@@ -50,6 +51,7 @@ def test_a_spare_stays_when_a_worker_has_been_formatted_more_often_than_the_head
     with SufferingHub(tmp_path, 2, 1) as hubs:
         shutil.rmtree(hubs.disk(1))
         output("format", hubs.folder, "--region", "north", "--stripe", 1, "--again")
+        hubs.call_roll()
         for region in REGIONS[1:]:
             hubs.serve_all(region)
         hubs.serve("north", 0)

@@ -32,9 +32,7 @@ TEST(Recovery, TakesTwoRounds) {
   EXPECT_EQ(cluster.TakeTranscript(), R"(
 2 > 0 recover
 2 > 1 recover
-0 fsyncs its record
 0 > 2 testimony
-1 fsyncs its record
 1 > 2 testimony
 2 fsyncs its record
 2 > 0 recover
@@ -517,28 +515,14 @@ TEST(Recovery, ASecondFormatCountsAsAnEmptyDisk) {
   EXPECT_TRUE(cluster[1].voting());
 }
 
-TEST(Recovery, AMinorityMayMakeItsFirstStartLate) {
+TEST(Recovery, AFirstStartWaitsForALateReplicaAndOutlastsARestart) {
   ScriptedCluster cluster(3, 3);
-  cluster.Start(2, DiskTrust::kFormatted);
-  cluster.Run(5);
-  EXPECT_EQ(cluster[2].waiting_for(), "the first start needs to hear from 1 more replica");
-  cluster.Start(1, DiskTrust::kFormatted);
-  cluster.Run(3);
-  cluster.Propose(cluster[1].leader().value_or(1), 7);
+  for (const RegionId region : {1, 2}) cluster.Start(region, DiskTrust::kFormatted);
   cluster.Run(60);
+  EXPECT_THAT(cluster[2].waiting_for(), HasSubstr("the first start needs to hear from region 0,"));
+  cluster.Start(1, DiskTrust::kCurrent);
   cluster.Start(0, DiskTrust::kFormatted);
   cluster.Run(1);
-  EXPECT_TRUE(cluster[0].voting());
-  EXPECT_THAT(cluster.Names(0), ElementsAre(7));
-}
-
-TEST(Recovery, AFirstStartGoesOnAfterARestartOfTheProcess) {
-  ScriptedCluster cluster(5, 5);
-  for (const RegionId region : {0, 1}) cluster.Start(region, DiskTrust::kFormatted);
-  cluster.Run(3);
-  cluster.Start(1, DiskTrust::kCurrent);
-  cluster.Start(2, DiskTrust::kFormatted);
-  cluster.Run(10);
   for (const RegionId region : {0, 1, 2}) EXPECT_TRUE(cluster[region].voting());
 }
 

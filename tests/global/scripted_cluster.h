@@ -56,7 +56,10 @@ class ScriptedCluster {
     void OnChosen(const proto::Manifest& manifest) override {
       Note("learns " + std::to_string(NameOf(manifest)));
     }
+    [[nodiscard]] proto::Machines Machines() const override { return machines; }
+    [[nodiscard]] bool Removed(RegionId id) const override { return cluster_.removed.contains(id); }
 
+    proto::Machines machines;
     JournalContents disk;
     std::unique_ptr<Agreement> agreement;  // Null while it is down.
     std::vector<std::uint64_t> rotten;     // The entries that the next scrub finds.
@@ -120,6 +123,14 @@ class ScriptedCluster {
     (*this)[leader].Propose(manifest, now_);
   }
 
+  // Has the leader that `asked` follows propose that `region` gains its vote, or loses it.
+  void Toggle(RegionId region, RegionId asked) {
+    Agreement& leader = (*this)[(*this)[asked].leader().value()];
+    const Seating& seating = leader.ledger().seating();
+    const Voters voters = seating.changes() == 0 ? Voters::Of(replicas_) : seating.voters();
+    leader.Propose(leader.ChangeTo(voters.Toggled(region), {}), now_);
+  }
+
   // The names in a hub's ledger.
   std::vector<std::uint64_t> Names(RegionId region) {
     std::vector<std::uint64_t> names;
@@ -152,6 +163,7 @@ class ScriptedCluster {
   // All that has happened since the last call, but for heartbeats and their plain answers.
   std::string TakeTranscript() { return std::exchange(transcript_, "\n"); }
 
+  std::set<RegionId> removed;
   Duration delay = std::chrono::milliseconds(100);
   // Sees every message, and returns whether it is lost.
   std::function<bool(RegionId from, RegionId to, const Message&)> loses;

@@ -4,7 +4,9 @@ import json
 import shutil
 import signal
 import subprocess
+import tempfile
 import tomllib
+from itertools import product
 from pathlib import Path
 
 from command import BIN, REGIONS, eventually, objects, output
@@ -21,6 +23,7 @@ class Hubs:
     ):
         self.root, self.stripes, self.spares, self.regions = root, stripes, spares, regions
         self.processes = {}
+        self.begun = False
         # With room for a region that is added.
         self.port = reserve_ports(3 * (stripes + spares) * (len(regions) + 1))[0]
         shape = (f"--base-port={self.port}", f"--stripes={stripes}", f"--spares={spares}")
@@ -84,18 +87,42 @@ class Hubs:
     def machines(self, region):
         return [self.machine(region, stripe) for stripe in range(self.stripes)]
 
+    def serve_command(self, region, number):
+        spare = number - self.stripes
+        which = ("--stripe", number) if spare < 0 else ("--spare", spare)
+        return (BIN / "headwater", "serve", self.home(region), "--region", region, *which)
+
     def serve(self, region, number=0, under=()):
-        name, spare = self.machine(region, number), number - self.stripes
-        return self.start(
-            *(name, *under, BIN / "headwater", "serve", self.home(region), "--region", region),
-            *(("--stripe", number) if spare < 0 else ("--spare", spare)),
-            *("--runtime", self.root / f"{name}.run"),
-        )
+        name = self.machine(region, number)
+        runtime = ("--runtime", self.root / f"{name}.run")
+        return self.start(name, *under, *self.serve_command(region, number), *runtime)
 
     def serve_all(self, *regions):
         for region in regions or self.regions:
             for stripe in range(self.stripes):
                 self.serve(region, stripe)
+        if self.spares and not regions and not self.begun:
+            self.call_roll()
+
+    def call_roll(self):
+        """A first start needs every machine. Those that are down run just for that, and spares do
+        so on disks of their own."""
+        self.begun = True
+        up = {name for name, process in self.processes.items() if process.poll() is None}
+        with tempfile.TemporaryDirectory() as scratch:
+            names = []
+            for region, number in product(self.regions, range(self.stripes + self.spares)):
+                if (name := self.machine(region, number)) in up:
+                    continue
+                folders = ("--runtime", self.root / f"{name}.run")
+                if number >= self.stripes:
+                    folders = ("--data", f"{scratch}/{name}", "--runtime", f"{scratch}/{name}.run")
+                names.append(f"roll-{name}")
+                self.start(names[-1], *self.serve_command(region, number), *folders)
+            eventually(lambda: all(self.status(each).get("leader") for each in self.regions))
+            self.kill(*names)
+            for name in names:
+                del self.processes[name]
 
     def site_addresses(self, region):
         regions = tomllib.loads((self.folder / "cluster.toml").read_text())["region"]

@@ -52,6 +52,7 @@ class BareHub : public Process, private AgreementHost {
   // At any moment and to any replica, which is more than a hub dares.
   void Vouch() override { std::ignore = agreement_.Vouch(world_.now()); }
 
+  void BeginRun() override { std::ignore = agreement_.BeginRun(); }
   void WishVoters(const proto::VoterWish& wish) override { wish_ = wish; }
 
   bool Leave() override {
@@ -83,6 +84,8 @@ class BareHub : public Process, private AgreementHost {
       hub.agreement_.OnMessage(from, message, hub.world_.now());
     });
   }
+
+  [[nodiscard]] proto::Machines Machines() const override { return world_.MachinesOf(self_); }
 
   bool Holds(const proto::Manifest* next) override {
     const std::vector<Digest>& names = chain_.names();

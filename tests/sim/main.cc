@@ -82,6 +82,8 @@ void RunSeed(ClusterMaker make, std::uint64_t seed, const Options& options) {
     cluster->Check(host);
     if (world.spares()) nemesis.Notice(host);
   });
+  World::Require(world.RunUntil(kTimeToProgress, [&] { return nemesis.striking(); }),
+                 "with no faults, the run doesn't begin");
   world.RunUntil(kFaultTime * (options.voters ? 3 : 1), [] { return false; });
   nemesis.Relent();
   if (options.voters) nemesis.FinishChanges();
@@ -104,6 +106,10 @@ void RunSeed(ClusterMaker make, std::uint64_t seed, const Options& options) {
     nemesis.CutOffForLong();
     RequireProgress(world, *cluster, "no progress after a long cut");
   }
+  if (options.voters) {
+    nemesis.ReturnFormerVoters();
+    RequireProgress(world, *cluster, "no progress after former voters returned on old disks");
+  }
   if (nemesis.KillMinority()) {
     RequireProgress(world, *cluster, "no progress with a bare majority", nullptr,
                     /*bare_majority=*/true);
@@ -112,6 +118,7 @@ void RunSeed(ClusterMaker make, std::uint64_t seed, const Options& options) {
     nemesis.ReplaceDeadVoters();
     RequireProgress(world, *cluster, "no progress once the dead voters were replaced");
   }
+  if (seed % 4 == 1) nemesis.BeginAgainByMistake();
 }
 
 int Run(const Options& options, ClusterMaker make) {

@@ -70,7 +70,7 @@ Nemesis::Nemesis(World& world, Cluster& cluster)
       if (active_) Boot(region);
     });
   }
-  world.After(random_.Seconds(0, 8), [this] { Strike(); });
+  StrikeOnceBegun(/*at_once=*/random_.Chance(0.3));
   if (world.voters_change()) BeginChanges();
 }
 
@@ -186,6 +186,14 @@ bool Nemesis::KillMinority() {
     for (const HostId host : world_.HostsOf(region)) world_.Kill(host);
   }
   return !victims.empty();
+}
+
+// A first start needs every hub, so under faults most runs would never get beyond it.
+void Nemesis::StrikeOnceBegun(bool at_once) {
+  if (!at_once && !world_.begun())
+    return world_.After(std::chrono::milliseconds(200), [this] { StrikeOnceBegun(false); });
+  striking_ = true;
+  world_.After(random_.Seconds(0, at_once ? 2 : 8), [this] { Strike(); });
 }
 
 void Nemesis::Strike() {
@@ -418,9 +426,8 @@ void Nemesis::Harm(HostId host, Loss loss, std::optional<StripeId> only) {
   const std::vector<Disk>& old = old_disks_[host];
   if (loss == Loss::kRecentWrites && old.empty()) loss = Loss::kDisk;
   if (loss >= Loss::kDisk && (world_.sound_disks() || !MayLoseDisk(host))) loss = Loss::kPower;
-  if (loss == Loss::kRecentWrites && !MayGetOldDisk(world_.RegionOf(host))) loss = Loss::kDisk;
 
-  const Disk empty{.journal = {.trust = DiskTrust::kNone}};
+  const Disk empty = NewDisk(host);
   const Disk& other = loss == Loss::kRecentWrites ? old[random_.Below(old.size())] : empty;
   for (StripeId stripe = 0; stripe < world_.stripes(); ++stripe) {
     if (only.value_or(stripe) != stripe) continue;
@@ -460,12 +467,12 @@ void Nemesis::Boot(HostId host) {
     world_.machine(other).rivalled = world_.machine(host).rivalled = true;
   }
   world_.Start(host, cluster_.Boot(host));
+  if (random_.Chance(0.3)) world_.AfterOn(host, Outage(), &Process::BeginRun);
 }
 
-// A copy of a disk that was only formatted is another format, which is the operator's to avoid.
 void Nemesis::CopyDisk(HostId host) {
   const Disk& disk = world_.machine(host).disk;
-  if (disk.journal.trust == DiskTrust::kFormatted || (world_.rot() && AnyRot(world_))) return;
+  if (world_.rot() && AnyRot(world_)) return;
   std::vector<Disk>& old = old_disks_[host];
   if (old.size() == kOldDisksKept) old.erase(old.begin() + random_.Below(old.size()));
   old.push_back(disk);

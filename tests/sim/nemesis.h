@@ -15,6 +15,7 @@ class Nemesis {
   // Starts the hubs, in any order and some of them late, and then the faults.
   Nemesis(World& world, Cluster& cluster);
 
+  [[nodiscard]] bool striking() const { return striking_; }
   // Ends all faults, and starts every hub that is down.
   void Relent();
   // Does what `status` asks of an operator, who tells the truth. Call it now and then.
@@ -30,6 +31,12 @@ class Nemesis {
   void FinishChanges();
   // With no faults: promotes living hubs and demotes the dead, as far as there are any to promote.
   void ReplaceDeadVoters();
+  // With no faults: the first voters that have lost their votes get disks from their time back, and
+  // hear only each other for a while.
+  void ReturnFormerVoters();
+  // Empties every disk but one, which may be a spare's, and tries to begin the run again. The run
+  // can't go on after that, but no other may take its place.
+  void BeginAgainByMistake();
   // With spares, call after each step of a process.
   void Notice(HostId host);
 
@@ -37,6 +44,7 @@ class Nemesis {
   enum class Loss { kProcess, kPower, kDisk, kRecentWrites };
   using Fault = void (Nemesis::*)();
 
+  void StrikeOnceBegun(bool at_once);
   void Strike();
   void CutOneWay();
   void CutSomeLinks();
@@ -90,7 +98,6 @@ class Nemesis {
   void AskToChange(RegionId region);
   void ChangeNow(RegionId region);
   [[nodiscard]] bool KnowsVoters(const Process& process) const;
-  [[nodiscard]] bool MayGetOldDisk(RegionId region);
   static bool WithinRollbacks(const Voters& voters, const std::function<bool(RegionId)>& is_bad);
 
   // Ends the process when it says that it may, or at the deadline, and then calls `then`.
@@ -101,6 +108,9 @@ class Nemesis {
   void Damage(HostId host, Loss loss);
   // To one stripe's machine, or to all.
   void Harm(HostId host, Loss loss, std::optional<StripeId> only);
+  // Empty, and perhaps formatted by mistake.
+  Disk NewDisk(HostId host);
+  void SwapDisk(HostId host, const Disk& disk);
   void Boot(HostId host);
   void CopyDisk(HostId host);
   void Cut(HostId from, HostId to, Duration duration);
@@ -116,6 +126,7 @@ class Nemesis {
   Cluster& cluster_;
   Random& random_;
   bool active_ = true;
+  bool striking_ = false;
   Instant asked_since_;                       // For an operator.
   std::map<HostId, std::uint64_t> stopping_;  // The life that was last asked to stop.
   double mean_gap_s_;
@@ -123,6 +134,7 @@ class Nemesis {
   std::vector<std::vector<Disk>> old_disks_;  // For each host.
   bool whole_hubs_move_ = false;  // With sound disks: all stripes are replaced, or only the head.
 
+  std::map<HostId, Disk> first_disks_;  // From before the first change of voters.
   bool changing_voters_ = false;
   std::uint32_t wanted_voters_ = 0;
   std::vector<RegionId> to_change_;  // Two operators may have different wishes.

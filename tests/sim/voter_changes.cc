@@ -43,6 +43,8 @@ void Nemesis::KeepChanging() {
   if (!changing_voters_) return;
   world_.After(random_.Seconds(0.1, 0.5), [this] { KeepChanging(); });
   const Voters voters = world_.voter_sets().back();
+  for (HostId host = 0; voters.changes == 0 && host < world_.regions(); ++host)
+    first_disks_[host] = world_.machine(host).disk;
   if (std::erase_if(wished_, [&](const Voters& set) { return set.changes <= voters.changes; }) >
       0) {
     to_change_.clear();
@@ -142,18 +144,6 @@ void Nemesis::ReplaceDeadVoters() {
 
 bool Nemesis::KnowsVoters(const Process& process) const {
   return process.agreement().ledger().seating().changes() == world_.voter_sets().back().changes;
-}
-
-// An old disk knows only old voters, so r holds for each former set too.
-bool Nemesis::MayGetOldDisk(RegionId region) {
-  return !world_.voters_change() ||
-         std::ranges::all_of(world_.voter_sets(), [&](const Voters& voters) {
-           return !voters.has(region) || WithinRollbacks(voters, [&](RegionId other) {
-             const Machine& machine = world_.holder(other);
-             return other == region ||
-                    (machine.bad_disk && machine.disk.journal.trust != DiskTrust::kNone);
-           });
-         });
 }
 
 bool Nemesis::WithinRollbacks(const Voters& voters, const std::function<bool(RegionId)>& is_bad) {

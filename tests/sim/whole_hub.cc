@@ -18,11 +18,17 @@ WholeHub::WholeHub(World& world, ModelChecker& checker, const ClusterConfig& con
   unproven_ = world.spares() || !world.machine(host).disk.Contents().shown;
   const auto now = [&world] { return world.now(); };
   MakeStripes();
+  HeadPorts ports{members_.front().wan,
+                  log_,
+                  now,
+                  journal_,
+                  *region_,
+                  std::bind_front(&WholeHub::SendOrders, this)};
+  ports.machines = [&world, self] { return world.MachinesOf(self); };
   head_ = std::make_unique<Head>(
       config,
       HeadOptions{self, world.random().Next() | 1U, journal_.Contents(), world.MachineOf(host)},
-      HeadPorts{members_.front().wan, log_, now, journal_, *region_,
-                std::bind_front(&WholeHub::SendOrders, this)});
+      ports);
 }
 
 void WholeHub::MakeStripes() {

@@ -33,6 +33,7 @@ class WholeHub : public WanProcess {
   void WishVoters(const proto::VoterWish& wish) override {
     if (head_->serving()) std::ignore = head_->voter_desk().Ask(wish);
   }
+  void BeginRun() override { std::ignore = head_->BeginRun(); }
   void Vouch() override { std::ignore = head_->Vouch(); }
   void LoseWorker(StripeId stripe) override;
   void GainWorker(StripeId stripe) override;

@@ -77,6 +77,14 @@ std::optional<MachineId> World::MachineOf(HostId host) const {
   return spares() ? std::optional(machines_[host].head) : std::nullopt;
 }
 
+proto::Machines World::MachinesOf(RegionId region) const {
+  proto::Machines found;
+  for (const HostId host : HostsOf(region)) {
+    if (!machines_[host].disk.journal.manifests.empty()) found.add_holding(machines_[host].head);
+  }
+  return found;
+}
+
 void World::Follow(const Ledger& chosen) {
   chosen_size_ = chosen.size();
   const Seating& seating = chosen.seating();

@@ -43,6 +43,7 @@ class Process {
   virtual void Wish(Random& /*random*/) {}
   // As an operator does. The hub may refuse.
   virtual void Vouch() = 0;
+  virtual void BeginRun() {}
   // The same. It must be repeated.
   virtual void WishVoters(const proto::VoterWish& /*wish*/) {}
   // A worker's process ends, and later another starts, while the head runs on.
@@ -135,6 +136,10 @@ class World {
   [[nodiscard]] bool spares() const { return hosts() > regions(); }
   // Whether no disk is ever lost or damaged. Then any number of takeovers may be under way.
   [[nodiscard]] bool sound_disks() const { return sound_disks_; }
+  void RiskDisks() { sound_disks_ = false; }
+  [[nodiscard]] bool begun() const { return chosen_size_ > 0; }
+  // As a head would know it that hears all of its region's machines.
+  [[nodiscard]] proto::Machines MachinesOf(RegionId region) const;
   [[nodiscard]] bool copies() const { return copies_; }
   [[nodiscard]] bool vouching() const { return vouching_; }
   // Of the ledger. They are short, so that hubs start from snapshots and skip to them.

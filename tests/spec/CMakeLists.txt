@@ -34,9 +34,7 @@ endforeach()
 
 set(model beginning)
 spec_test(mistaken_beginning holds)
-spec_test(mistaken_word_while_cut_off holds -DCUT_OFF -DNO_FORMAT)
-spec_test(fails_with_WORD_OF_VOTERS fails -DCUT_OFF -DNO_FORMAT -DWORD_OF_VOTERS)
-foreach(switch NO_ROLL_CALL SKIP_ONE STAY_FORMATTED CUT_OFF)
+foreach(switch WORD_OF_VOTERS SKIP_ONE WORD_OF_HEADS ANY_PROCESS)
   spec_test(fails_with_${switch} fails -D${switch})
 endforeach()
 
@@ -82,6 +80,7 @@ spec_test(fails_with_OLD_PROMISES fails -DOLD_BALLOTS=2 -DNEW_BALLOTS=2 -DRESTAR
 foreach(switch NO_WAIT TRUST_NEWCOMER ANY_MACHINE)
   spec_test(promotion_fails_with_${switch} fails -DSPARE -D${switch})
 endforeach()
-foreach(switch NEW_VOTERS_CHOOSE ONE_RECOVERY MIXED_SETS FORGET_EMPTIED RETURN_EARLY FORMER_COPIES)
+foreach(switch NEW_VOTERS_CHOOSE ONE_RECOVERY MIXED_SETS FORGET_EMPTIED RETURN_EARLY NO_ROLL_CALL
+               FEWEST_ANSWERS ANY_LEDGER)
   spec_test(demotion_fails_with_${switch} fails ${demotion} -DRESTARTS=2 -D${switch})
 endforeach()

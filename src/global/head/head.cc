@@ -36,6 +36,7 @@ Head::Head(const ClusterConfig& config, const HeadOptions& options, const HeadPo
       wan_(ports.wan),
       shift_lasts_(ports.shift_lasts),
       used_mbit_s_(ports.used_mbit_s),
+      machines_(ports.machines),
       region_(&ports.region),
       orders_(context_, ports.to_stripe),
       reports_(config.stripes),

@@ -41,6 +41,7 @@ struct HeadPorts {
   std::function<bool()> shift_lasts = [] { return true; };
   // What the hub has lately put on its link, in the busier direction. Also only for the ledger.
   std::function<double()> used_mbit_s = [] { return 0; };
+  std::function<proto::Machines()> machines = [] { return proto::Machines(); };
 };
 
 struct HeadOptions {
@@ -80,7 +81,7 @@ class Head : private AgreementHost {
   [[nodiscard]] bool closing_is_due() const { return agenda_.closing(); }
   // As Agreement::Vouch.
   Status Vouch();
-  Result<bool> BeginRun(const std::set<RegionId>& removed) { return agreement_.BeginRun(removed); }
+  Result<bool> BeginRun() { return agreement_.BeginRun(); }
   // With spares: no other machine is the head now, and none has shown more than this. A hub that
   // finds no leader then serves from its own disk, if that is current and has as much.
   void OnShownElsewhere(const Shown& others);
@@ -142,6 +143,11 @@ class Head : private AgreementHost {
   [[nodiscard]] bool MaySkip() const override { return incarnation() == 0; }
   // Until every stripe has answered, agreement would take a vote's payload for lost.
   [[nodiscard]] bool Informed() const override;
+  [[nodiscard]] proto::Machines Machines() const override { return machines_(); }
+  [[nodiscard]] bool Removed(RegionId id) const override { return config_.regions[id].removed; }
+  [[nodiscard]] std::string RegionName(RegionId id) const override {
+    return config_.regions[id].name;
+  }
 
   void Send(RegionId to, const proto::HubMessage& message) const;
   void SendAgenda(RegionId to, proto::Agenda agenda);
@@ -173,6 +179,7 @@ class Head : private AgreementHost {
   Wan& wan_;
   std::function<bool()> shift_lasts_;
   std::function<double()> used_mbit_s_;
+  std::function<proto::Machines()> machines_;
   RegionalTier* region_;
   StripeOrders orders_;
   StripeReports reports_;

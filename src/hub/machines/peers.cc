@@ -526,6 +526,20 @@ void Peers::Show(proto::MachineFiles files) {
   files_ = std::move(files);
 }
 
+proto::Machines Peers::Roll() const {
+  const std::scoped_lock lock(mutex_);
+  proto::Machines roll;
+  for (MachineId machine = 0; machine < listed().size(); ++machine) {
+    const proto::MachineFiles& files = machine == self_ ? files_ : followed_.at(machine).files;
+    if (!placement_.StanceOf(machine) || !files.has_holds_run()) {
+      roll.add_silent(machine);
+    } else if (files.holds_run()) {
+      roll.add_holding(machine);
+    }
+  }
+  return roll;
+}
+
 std::optional<MachineId> Peers::HolderOf(StripeId stripe) const {
   const std::scoped_lock lock(mutex_);
   return placement_.HolderOf(stripe);

@@ -13,6 +13,7 @@
 #include "hub/machines/placement.h"
 #include "hub/machines/scout.h"
 #include "monitor/hub_status.h"
+#include "proto/agreement.pb.h"
 
 namespace headwater {
 
@@ -58,6 +59,8 @@ class Peers {
 
   // Passes it on to the others, for the head's status.
   void Show(proto::MachineFiles files);
+  // By what each machine has shown, this one too.
+  [[nodiscard]] proto::Machines Roll() const;
 
   [[nodiscard]] std::optional<MachineId> HolderOf(StripeId stripe) const;
   [[nodiscard]] Holders holders() const;
