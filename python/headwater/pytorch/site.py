@@ -42,6 +42,7 @@ from headwater.pytorch.tensors import Inventory, ModelTensor, Parts, Patterns, R
 from headwater.pytorch.uneven import UnevenInputs
 from headwater.pytorch.zeros import MaskedZeros
 from headwater.records import Place, Plan
+from headwater.samplers import Part
 from headwater.settings import FilePath, Settings, find_settings, read_state
 from headwater.site import Site, checked_unit, token_count
 from headwater.supply import Numbers
@@ -330,6 +331,15 @@ class TorchSite(Site):
     def after_skipped_step(self) -> None:
         for supply in self._supplies.copy():
             supply.on_skipped_step()
+
+    def _checked_part(self, part: Part | None, size: int) -> Part:
+        own = super()._checked_part(part, size)
+        if (parts := {*self._ranks.gather(own)}) != {(each, own[1]) for each in range(own[1])}:
+            raise HeadwaterError(
+                f"this site's ranks have the parts {sorted(parts)!s:.200}, but each part needs a "
+                "rank. Give each rank its data-parallel rank, and the number of those"
+            )
+        return own
 
     def _broadcast_for(self, request: object, any_thread: bool) -> Callable[[Numbers], None] | None:
         if any(each != request for each in self._ranks.gather(request)):

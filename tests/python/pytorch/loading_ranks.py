@@ -44,6 +44,8 @@ optimizer = torch.optim.SGD(model.parameters(), 0.001)
 with headwater.join(wrapped, optimizer) as site:
     with pytest.raises(headwater.HeadwaterError, match="ranks have different data"):
         site.batches(Data.of([dist.get_rank()]), 4)
+    with pytest.raises(headwater.HeadwaterError, match="each part needs a rank"):
+        site.batches(Data("rows", 8), 4, part=(0, 2))
     # The last sample is alone, so the second rank gets a repeat.
     first, second = one_pass(range(81))
     assert sorted(first + second[:-1]) == [*range(81)]
