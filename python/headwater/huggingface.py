@@ -303,10 +303,10 @@ def _watch_schedulers() -> None:
         return made
 
     @wraps(load)
-    def load_checkpoint(trainer: Any, *given: Any, **named: Any) -> object:
-        if not trainer.is_deepspeed_enabled:
+    def load_checkpoint(trainer: Any, checkpoint: str | None) -> object:
+        if checkpoint and not trainer.is_deepspeed_enabled:
             note(trainer)
-        return load(trainer, *given, **named)
+        return load(trainer, checkpoint)
 
     kind.create_scheduler, kind._load_optimizer_and_scheduler = create_scheduler, load_checkpoint
 

@@ -69,6 +69,7 @@ class Place:
     index: Index = ()  # Indexes past the end of the whole are padding, which stays at the site.
     name: str | None = None  # In the whole model, if a stage numbers its own layers from 0.
     parts: Mapping[str, Index] | None = None  # If the whole is fused from tensors of these names.
+    aliases: Sequence[str] = ()  # Its other names in the whole model, if that ties it.
 
 
 class Plan(NamedTuple):

@@ -83,7 +83,9 @@ def publish(model: Any, places: dict[str, Place]) -> dict[str, Place]:
         if FUSED in name:
             rows = _rows_of_heads(model.config)
             parts = {name.replace(FUSED, f"self_attn.{x}_proj"): rows[x] for x in rows}
-        published[own] = replace(place, name=name, parts=parts or None)
+        is_tied = model.share_embeddings_and_output_weights and name == "model.embed_tokens.weight"
+        aliases = ("lm_head.weight",) if is_tied else ()
+        published[own] = replace(place, name=name, parts=parts or None, aliases=aliases)
     return published
 
 

@@ -14,7 +14,8 @@ WATCHED_STEPS = 256  # Matrices that are still equal by then have had no gradien
 
 def aliases_of(ranks: Ranks, tensors: list[ModelTensor]) -> dict[str, list[str]]:
     """The other names, by name in the run, of every rank's tensors. All ranks must call it."""
-    own = [(x.run_name, x.name, x.aliases) for x in tensors if not x.saved]
+    uncut = (x for x in tensors if not x.saved and not (x.place and x.place.parts))
+    own = [(x.run_name, x.name, x.aliases) for x in uncut]
     own += [(y.name, y.name, list(y.aliases)) for x in tensors for y in x.saved or ()]
     own += [(y, y, []) for x in tensors for y in (x.place and x.place.parts) or ()]
     held = [each for theirs in ranks.gather(own) for each in theirs]

@@ -153,9 +153,10 @@ def fill_copies(ranks: Ranks, holdings: list[Holding]) -> None:
     """Gives each parameter the ranges whose masters are other ranks', as its optimizer does after
     each step. All ranks must call it, after `spread`."""
     copies = {
-        claim: flat_of(_local(tensor.parameter))
+        claim: _local(tensor.parameter)
         for claim, parts in _by_claim(holdings).items()
-        if (tensor := parts[0].tensor).master and not tensor.is_emptied
+        if (tensor := parts[0].tensor).role is Role.PARAMETER or tensor.master
+        if not tensor.is_emptied
     }
     senders: dict[Pieces, dict[int, slice]] = defaultdict(dict)  # By pieces, and then by rank.
     for rank, theirs in enumerate(ranks.gather(list(copies))):
@@ -167,7 +168,7 @@ def fill_copies(ranks: Ranks, holdings: list[Holding]) -> None:
     for pieces, spans in ranged.items():
         firsts = {(x.start, x.stop): at for at, x in enumerate(spans.values()) if x.start < x.stop}
         for (first, end), sender in firsts.items() if pieces in own else ():
-            raw = own[pieces][first:end].view(torch.uint8)
+            raw = flat_of(own[pieces])[first:end].view(torch.uint8)
             dist.broadcast(raw, group_src=sender, group=groups[tuple(spans)])
 
 

@@ -184,6 +184,7 @@ class Inventory:
         by_memory: dict[object, ModelTensor] = {}
         for each in found:
             each.role, each.place = self._role_of(each), places.get(each.name)
+            each.aliases += each.place.aliases if each.place else ()
             # Every part of a pipeline may have its own copy of a table.
             first = self.by_name.get(each.name) or by_memory.setdefault(
                 _memory_of(each.found), each
@@ -307,12 +308,12 @@ class Inventory:
         return not is_trained and torch.equal(plain(one), plain(other).to(one.device))
 
     def _note_form(self) -> None:
-        """Links lead to the shared tensors that no optimizer holds, which a loop may replace, and
+        """Links lead to the saved tensors that no optimizer holds, which a loop may replace, and
         to the saved buffers that are still None. A tensor that is added changes a holder's size."""
         modules = [each for each in self.model.modules() if isinstance(each._buffers, dict)]
         self._holders = [held for x in modules for held in (x._modules, x._parameters, x._buffers)]
         self._entries = sum(map(len, self._holders))
-        untrained = self.having(Role.STATISTIC, Role.DISCRETE)
+        untrained = self.having(Role.STATISTIC, Role.DISCRETE, Role.FROZEN)
         linked: list[Mapping[str, object]] = [module._modules for module in modules if untrained]
         if any(isinstance(each.found, nn.Parameter) for each in untrained):
             linked += [module._parameters for module in modules]
@@ -447,12 +448,13 @@ def _memory_of(tensor: torch.Tensor) -> object:
 
 
 def _check_apart(tensors: list[ModelTensor]) -> None:
-    """Values under two names would get two different merges."""
+    """Values under two names would get two different merges. Of a tensor with gaps, only the first
+    value counts, since its gaps may hold another."""
     dense = [(in_memory_order(plain(tensor.value)), tensor.name) for tensor in tensors]
     spans = sorted(
-        (values.data_ptr(), values.data_ptr() + values.nbytes, name)
+        (values.data_ptr(), values.data_ptr() + count * values.itemsize, name)
         for values, name in dense
-        if values.is_contiguous() and values.numel()
+        if (count := values.numel() if values.is_contiguous() else 1)
     )
     for (_, end, name), (first, _, other) in itertools.pairwise(spans):
         if first < end:

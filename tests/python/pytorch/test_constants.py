@@ -145,6 +145,28 @@ def test_a_layer_that_is_unfrozen_later_is_named_with_its_cure(any_run):
         loop.climb(1)
 
 
+@pytest.mark.parametrize("whole_module", [False, True])
+def test_a_frozen_tensor_that_is_replaced_is_named_at_the_next_step(run, whole_module):
+    model = make_model()
+    model.base = nn.Linear(8, 8).requires_grad_(False)
+    loop = Climber(run, model, torch.optim.SGD([model["w"]], RATE))
+    loop.climb(5)
+    other = nn.Linear(8, 8).requires_grad_(False)
+    if whole_module:
+        model.base = other
+    else:
+        model.base.load_state_dict(other.state_dict(), assign=True)
+    with pytest.raises(headwater.RefusedError, match=r"'base\.weight' has changed"):
+        loop.climb(1)
+
+
+def test_a_parameter_that_is_some_columns_of_another_is_refused(run):
+    whole = base_of(0)
+    with pytest.raises(headwater.HeadwaterError, match="share memory"):
+        Climber(run, nn.ParameterDict({"whole": whole, "part": whole[:, 16:]}))
+    Climber(run, nn.ParameterDict({"left": whole[:, :16], "right": whole[:, 16:]})).climb(2)
+
+
 def test_a_layer_that_is_frozen_only_after_joining_can_be_unfrozen(any_run):
     model = make_model("late", "w")
     loop = Climber(any_run, model, torch.optim.SGD([model["w"]], RATE))

@@ -78,10 +78,10 @@ class Hub:
         dist.broadcast_object_list(shared)
         self.folder, self.options = shared[0]
 
-    def write(self):
+    def write(self, *options):
         dist.barrier()
         if dist.get_rank() == 0:
-            self._run.export(to=f"{self.folder}/")
+            self._run.export(to=f"{self.folder}/", options=options)
         dist.barrier()
         return self.folder
 

@@ -4,6 +4,7 @@ import time
 from contextlib import ExitStack
 from dataclasses import replace
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import cpu_shims  # noqa: F401  It must come before Megatron.
 import headwater.megatron
@@ -15,6 +16,9 @@ from headwater.huggingface import HeadwaterCallback
 from headwater.megatron.published import config_of
 from local_run import PATIENCE_S
 from megatron.core.models.gpt import GPTModel
+from megatron.core.optimizer import get_megatron_optimizer
+from megatron.core.optimizer.layer_wise_optimizer import LayerWiseDistributedOptimizer
+from megatron.core.process_groups_config import ProcessGroupCollection
 from megatron.core.utils import unwrap_model
 from safetensors.torch import load_file
 from tiny_gpt import WORDS, Settings
@@ -88,6 +92,28 @@ def scaled_rope_is_in_the_configuration():
         config_of(model, WORDS)
 
 
+def a_tied_head_can_be_exported_under_both_names(stages):
+    with ExitStack() as stack:
+        hub = Hub(stack)
+        Job(replace(PLAIN, pipeline=stages)).join(name="tied", **hub.options).leave()
+        llama(0).load_state_dict(load_file(hub.write("--repeat-tied") / "model.safetensors"))
+        dist.barrier()
+
+
+def ranks_that_step_whole_layers_all_get_the_runs_weights():
+    def layer_wise(config, model):
+        parts = get_megatron_optimizer(config, model).chained_optimizers
+        groups = ProcessGroupCollection.use_mpu_process_groups()
+        return LayerWiseDistributedOptimizer(parts, config, groups)
+
+    with ExitStack() as stack, patch("tiny_gpt.get_megatron_optimizer", layer_wise):
+        hub = Hub(stack, llama(1).model.state_dict(prefix="model."))
+        job = Job(replace(PLAIN, distributed_optimizer=False))
+        with job.join(name="layers", **hub.options):
+            assert distance(job, llama(1)) < IN_FP32[1]
+        dist.barrier()
+
+
 def mistakes_are_named():
     job = Job(PLAIN)
     with pytest.raises(headwater.HeadwaterError, match=r"vocabulary is 300, but .* has 264 rows"):
@@ -128,6 +154,25 @@ def the_trainer_steps_deepspeed():
         dist.barrier()
 
 
+def a_second_phase_under_deepspeed_has_its_own_rate():
+    def train(start, rate, checkpoint=None):
+        zero = {"stage": 1, "reduce_bucket_size": 100_000}
+        config = {"zero_optimization": zero, "train_micro_batch_size_per_gpu": "auto"}
+        config["optimizer"] = {"type": "AdamW", "params": {"lr": "auto", "torch_adam": True}}
+        phase = {"max_steps": 2, "learning_rate": rate, "lr_scheduler_type": "constant"}
+        arguments = TrainingArguments(hub.folder, use_cpu=True, deepspeed=config, **phase)
+        callback = HeadwaterCallback(name="trainer", start_step=start, **hub.options)
+        rows = [{"input_ids": row, "labels": row} for row in ROWS.flatten(0, 1)]
+        trainer = Trainer(llama(0), arguments, train_dataset=rows, callbacks=[callback])
+        trainer.train(checkpoint)
+        return trainer.optimizer.param_groups[0]["lr"]
+
+    with ExitStack() as stack:
+        hub = Hub(stack)
+        assert (train(0, 1e-3), train(2, 1e-4, checkpoint=True)) == (1e-3, 1e-4)
+        dist.barrier()
+
+
 def megatron(seed):
     return Job(replace(PLAIN, pipeline=2, seed=seed))
 
@@ -140,9 +185,13 @@ if __name__ == "__main__":
     another_architecture_keeps_megatrons_names(BIASED, {"expert": 2}, "mlp.router.expert_bias")
     scaled_rope_is_in_the_configuration()
     mistakes_are_named()
+    for stages in (1, 2):
+        a_tied_head_can_be_exported_under_both_names(stages)
+    ranks_that_step_whole_layers_all_get_the_runs_weights()
     a_ruined_range_is_reset_on_all_ranks()
     try_run(megatron, with_deepspeed.job(3), IN_FP32)
     try_run(with_deepspeed.job(2), megatron, IN_FP32)
     the_trainer_steps_deepspeed()
+    a_second_phase_under_deepspeed_has_its_own_rate()
     print("passed")
     dist.destroy_process_group()
