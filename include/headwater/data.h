@@ -19,7 +19,7 @@
 
 namespace headwater {
 
-// A set's part in a mixture, when the model holds so many of the run's steps.
+// A set's part in a mixture, when the run has made so many steps.
 struct DataWeight {
   double step = 0;
   double weight = 1;

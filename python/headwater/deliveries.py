@@ -9,14 +9,29 @@ from typing import Any
 
 from headwater.supply import Supply, Taken
 
-# These hold a batch back, where we can't see when the loop gets it.
-PREFETCHERS = ("accelerate.data_loader", ".loops.fetchers")
+ACCELERATE, LIGHTNING = "accelerate.data_loader", ".loops.fetchers"
 
 
-def check_no_prefetcher(supply: Supply) -> None:
-    for module, _ in _callers():
-        if module.endswith(PREFETCHERS) and not supply.per_step:
+def follow_prefetchers(supply: Supply) -> None:
+    """Accelerate and Lightning take a batch from the loader before the loop gets the last one."""
+    holders: dict[int, Callable[[], Any]] = {}
+    for module, frame in _callers():
+        if not module.endswith((ACCELERATE, LIGHTNING)):
+            continue
+        if not supply.per_step:
             raise supply.reads_ahead(module.partition(".")[0])
+        holder: Any = frame.f_locals.get("self")
+        if holder is not None:
+            holders[id(holder)] = weakref.ref(holder)
+        if getattr(holder, "skip_batches", 0):
+            holder.skip_batches = 0  # The run has already left out what is done.
+    supply.held_back = lambda: sum(_held_by(each()) for each in holders.values())
+
+
+def _held_by(holder: Any) -> int:
+    if hasattr(holder, "end_of_dataloader"):
+        return int(not holder.end_of_dataloader)
+    return len(getattr(holder, "batches", ()))
 
 
 def is_resuming() -> bool:

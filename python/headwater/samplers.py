@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import Generic, TypeVar
 
-from headwater.deliveries import check_no_prefetcher, is_resuming, way_to_loop
+from headwater.deliveries import follow_prefetchers, is_resuming, way_to_loop
 from headwater.files import Files
 from headwater.supply import Supply
 
@@ -44,8 +44,8 @@ class Sampler:
 
     def _turns(self) -> Iterator[None]:
         """Ends any earlier iteration, and goes on until a later one ends this one."""
-        check_no_prefetcher(self._supply)
         number = self._supply.begin_iteration()
+        follow_prefetchers(self._supply)
         while number == self._supply.iteration:
             yield
         raise self._supply.ended()

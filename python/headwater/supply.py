@@ -8,7 +8,7 @@ import enum
 import logging
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 from weakref import WeakKeyDictionary
@@ -79,7 +79,11 @@ class Supply:
         self._received: list[Taken] = []
         self._receivers: set[threading.Thread] = set()  # Since the last step.
         self._is_closed = False
+        self._outlook = Outlook.WAIT
         self.per_step = per_step
+        # So many of the newest received batches are known not to have reached the loop.
+        self.held_back: Callable[[], int] = int
+        self._unreached: list[Taken] = []  # Those at the last step.
         self.iteration = 0  # The number of the only one that may take batches.
         self._has_stepped = self._has_run_out = False  # In that iteration.
         self._has_skipped = False  # By itself, since the last step.
@@ -109,22 +113,26 @@ class Supply:
         may, and if no batch of this site's is untrained."""
         while True:
             outlook, is_idle, taken = self._ask()
-            self._has_run_out = outlook is not Outlook.READY
+            self._outlook, self._has_run_out = outlook, outlook is not Outlook.READY
             if outlook is Outlook.READY:
                 return taken
             if outlook is Outlook.DONE or not (may_wait and is_idle):
                 return None
-            self.site._idle()
-            time.sleep(ENDING_POLL_S)
+            self._wait()
 
     def remains(self) -> bool:
         if self._received and self._has_run_out and not (self._ahead or self.per_step):
             raise self._needs_step()
         if any(each._holds_any() for each in self._kin()):
             return True
-        taken = self.take(may_wait=True)
+        if not self.take(may_wait=True) and self._outlook is Outlook.ENDING:
+            self._wait()  # Only once, since the loop has batches of other sets to step on.
         self.return_ahead()
-        return taken is not None
+        return self._outlook is not Outlook.DONE
+
+    def _wait(self) -> None:
+        self.site._idle()
+        time.sleep(ENDING_POLL_S)
 
     def receive(self, taken: Taken) -> None:
         with self._lock:
@@ -219,8 +227,17 @@ class Supply:
     def _holds_any(self) -> bool:
         return bool(self._ahead or self._received)
 
+    def _owes_step(self) -> bool:
+        """Others may be waiting for that step, so this site must not wait for them."""
+        others = self.site._supplies.copy()
+        return any(each._holds_any() for each in self._kin()) or any(
+            each._doubted() and not each.per_step for each in others
+        )
+
     def _doubted(self) -> list[Taken]:
         """Those that the loop may have gradients of. It may as well have dropped them."""
+        if self._received == self._unreached and not self._has_run_out:
+            return []
         return self._received[: self.per_step - 1] if self.per_step else self._received
 
     def _end_iteration(self, heir: "Supply") -> None:
@@ -272,7 +289,11 @@ class Supply:
             self._pass_over(taken)
 
     def _pop_step(self) -> list[Taken]:
-        held = self._received[: self.per_step or None]
+        reached = max(0, len(self._received) - self.held_back())
+        held, self._unreached = (
+            self._received[:reached][: self.per_step or None],
+            self._received[reached:],
+        )
         del self._received[: len(held)]
         return held
 
@@ -317,7 +338,7 @@ class Supply:
                 outlook, number, indices = self._sampler.take()
                 _say_warnings(self._sampler)
                 if outlook != Outlook.WAIT:
-                    is_idle = not (indices or any(each._holds_any() for each in self._kin()))
+                    is_idle = not (indices or self._owes_step())
                     message[:4] = outlook, is_idle, number, len(indices) // 8
                     message[4 : 4 + len(indices) // 8] = np.frombuffer(indices, np.int64)
                     break

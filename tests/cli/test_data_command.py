@@ -85,6 +85,14 @@ def test_samples_are_barred_by_index_and_mistakes_are_named(run):
     assert sorted(rest) == sorted({*range(200)} - {7, *range(50, 150), *first})
 
 
+def test_a_word_that_is_one_sets_number_and_anothers_name_bars_nothing(run):
+    for name in "12":
+        train(run, 1, name)
+    assert "--set '#0'" in refusal("data", "skip", run.folder, "--set=1", "--samples=7")
+    output("data", "skip", run.folder, "--set=#0", "--samples=7")
+    assert [each["barred_samples"] for each in objects("data", run.folder)] == [[[7, 7]], []]
+
+
 def test_the_count_of_repeats_is_that_of_their_list(run):
     def pad(passes):
         """Trains a pass whose last batch has 1 sample and 3 repeats. Returns the version."""

@@ -64,6 +64,21 @@ def test_a_mixture_follows_its_schedule(run):
     assert sum(index >= 20_000 for index in tally.train(islice(batches, 20))[-160:]) in (39, 40, 41)
 
 
+def test_a_plain_restore_does_not_set_a_mixture_back(plain_run):
+    def train_until(steps):
+        step_until(lambda: site.progress.steps > steps, lambda: tally.train(islice(batches, 1)))
+
+    site = (tally := Tally(plain_run, 2000)).site
+    web = Data("web", 1000, passes=None, weight={300: 1, 301: 0})
+    batches = iter(site.batches([web, Data("code", 1000, passes=None)], 2))
+    train_until(0)
+    output("pin", plain_run.folder, version := site.version.number)
+    train_until(301)
+    output("restore", plain_run.folder, version)
+    step_until(lambda: site.progress.restored_at, lambda: site.step(0))
+    assert min(next(batches)) >= 1000
+
+
 def test_blocks_stay_together_in_a_set_too_large_for_a_table(run):
     site = Tally(run, 1).site
     batch = next(iter(site.batches(Data("shards", 10**12, block=64), 256)))

@@ -8,6 +8,7 @@ from random import Random
 import pytest
 from headwater import Data, HeadwaterError
 from known_bug import known_bug
+from local_run import PATIENCE_S
 from random_loop import FILE_ROWS, ROWS, check_ledger, rows_of, run_loop
 from tally import Tally
 
@@ -115,6 +116,21 @@ def test_a_look_through_other_batches_of_the_set_loses_nothing(plain_run):
     tally = Tally(plain_run, 120)
     next(iter(batches_of(tally)))
     assert sorted(tally.train(batches_of(tally))) == [*range(120)]
+
+
+def test_a_loop_that_holds_a_batch_of_one_set_does_not_wait_for_another_set(plain_run):
+    tallies = Tally(plain_run, 4), Tally(plain_run, 4)
+    held = [
+        next(iter(x.site.batches(Data(name, 4), 4))) for x, name in zip(tallies, "ab", strict=True)
+    ]
+    with ThreadPoolExecutor(1) as pool:
+        rest = pool.submit(list, others := tallies[0].site.batches(Data("b", 4), 4))
+        try:
+            assert rest.result(PATIENCE_S) == []
+            assert others.remain()
+        finally:
+            tallies[1].train(held[1:])
+            tallies[1].site.leave()
 
 
 def test_a_stream_whose_last_batch_is_short_ends_with_the_pass(plain_run):

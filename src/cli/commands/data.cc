@@ -86,15 +86,16 @@ class Desk {
 Result<std::uint32_t> FindSet(const data::Positions& positions, const std::string& word) {
   std::vector<std::uint32_t> found;
   for (std::uint32_t set = 0; set < positions.sets().size(); ++set) {
-    if (word == std::to_string(set)) return set;
-    if (word.empty() || word == positions.sets()[set].spec.name()) found.push_back(set);
+    if (word == fmt::format("#{}", set)) return set;
+    if (word.empty() || word == std::to_string(set) || word == positions.sets()[set].spec.name())
+      found.push_back(set);
   }
   if (found.size() == 1) return found.front();
   const std::string named = word.empty() ? "" : fmt::format(" named {:?}", word);
   if (found.empty()) return Error{ErrorCode::kNotFound, "the run has no data set" + named};
   return Error{ErrorCode::kInvalid,
                fmt::format("the run has {} data sets{}; give --set a number that `headwater data` "
-                           "shows",
+                           "shows, as in --set '#0'",
                            found.size(), named)};
 }
 

@@ -40,13 +40,12 @@ class Exchange final : private HubLink::Handler {
     const std::scoped_lock lock(mutex_);
     return look(View{session_, refusal_, applied_version_, applied_any_});
   }
-  // For any thread. `change` gets the Stock, and the run's steps that the model holds.
+  // For any thread. `change` gets the Stock, and the run's steps.
   template <typename Change>
   auto WithStock(Change change) {
     const std::scoped_lock lock(mutex_);
     const ClaimIfDue afterwards{*this};
-    const Progress progress = session_.progress();
-    return change(session_.stock(), progress.steps - progress.restore.undone_steps);
+    return change(session_.stock(), session_.progress().steps);
   }
   // Returns when the view may have changed, or after a tenth of a second.
   void WaitForNews();

@@ -10,7 +10,7 @@
 
 namespace headwater {
 
-// `steps` is always how many of the run's steps the model holds.
+// `steps` is always the run's steps, as in Progress.
 class Mixture {
  public:
   static Result<Mixture> Open(const DataOptions& options, Stock& stock);

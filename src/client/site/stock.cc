@@ -16,7 +16,7 @@ constexpr std::uint64_t kMostPassedOver = std::uint64_t{1} << 20;
 // In a cut no update gets a fate. Older ones are then kept with the next, so claims stay cheap.
 constexpr std::size_t kMostUpdates = 64;
 // A loss scale begins too high, and halves with each skip. So a site that has yet to make its first
-// step gives up nothing until it has gone through its batches so often.
+// step gives up nothing until it has failed so often.
 constexpr std::uint64_t kMostEarlyTries = 32;
 constexpr std::size_t kMostWarnings = 100;  // For a loop that never takes them.
 
@@ -153,7 +153,7 @@ void Stock::Doubt(std::uint64_t batch) {
 }
 
 void Stock::Fail(const data::Places& places) {
-  const bool may_give_up = has_stepped_ || early_tries_ >= kMostEarlyTries;
+  const bool may_give_up = has_stepped_ || ++early_tries_ >= kMostEarlyTries;
   for (const auto& [key, spans] : places) {
     Set& set = sets_.at(key);
     if (set.openings == 0) continue;
@@ -218,7 +218,6 @@ void Stock::OnEnding(const std::vector<std::uint64_t>& keys) {
   long_.OnEnding();
   for (const std::uint64_t key : keys) {
     Set& set = sets_.at(key);
-    early_tries_ += set.waiting.empty() ? 0 : 1;
     set.PutFirst(std::exchange(set.waiting, {}));
   }
   TrySuspects();

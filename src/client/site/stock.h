@@ -135,7 +135,7 @@ class Stock {
   // Updates after a spoiled one are spoiled by it, until the work is dropped. They prove nothing.
   std::uint64_t first_clean_update_ = 0;
   bool has_stepped_ = false;
-  std::uint64_t early_tries_ = 0;  // Of all that had failed, with nothing else to train.
+  std::uint64_t early_tries_ = 0;  // Failures before the first step.
   std::vector<std::string> warnings_;
 };
 

@@ -2,6 +2,7 @@
 
 import sys
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 
 import headwater
@@ -138,6 +139,19 @@ def test_with_per_step_a_short_step_holds_nothing_that_workers_still_have(run):
     assert in_ledger(run) == sorted(batch.tolist())
 
 
+def test_a_short_step_holds_no_batch_that_accelerate_has_kept_back_or_would_skip(run):
+    climber, trained, accelerator = Climber(run), [], Accelerator(cpu=True)
+    batches = climber.site.batches(Data.of(ROWS), 4, per_step=3)
+    loader = accelerator.prepare(DataLoader(ROWS, batch_sampler=batches))
+    for epoch in loader, accelerator.skip_first_batches(loader, 5), loader:
+        for number, batch in enumerate(islice(epoch, 4), 1):
+            trained += batch.tolist()
+            climber.climb(number >= 3)
+    climber.site.leave()
+    assert in_ledger(run) == sorted(trained)
+    assert objects("data", run.folder)[0]["repeats"] == 0
+
+
 @pytest.mark.parametrize("script", ["stateful_loaders.py", "shuffled_streams.py"])
 def test_with_the_packages_of_torchtitan(run, script):
     python = Path(sys.prefix, "titan/bin/python")
@@ -145,9 +159,16 @@ def test_with_the_packages_of_torchtitan(run, script):
 
 
 def test_loaders_whose_batches_could_not_be_followed_raise(run):
-    batches = Climber(run).site.batches(Data.of(ROWS), 4)
+    batches = (site := Climber(run).site).batches(Data.of(ROWS), 4)
     with pytest.raises(headwater.HeadwaterError, match=r"accelerate takes .* per_step="):
         next(iter(Accelerator(cpu=True).prepare(DataLoader(ROWS, batch_sampler=batches))))
+
+    class Rows(torch.utils.data.IterableDataset):
+        def __iter__(self):
+            return iter(site.stream(Data("files", 2), lambda _: ROWS, 4))
+
+    with pytest.raises(headwater.HeadwaterError, match=r"accelerate takes .* Read ahead in"):
+        next(iter(Accelerator(cpu=True).prepare(DataLoader(Rows(), None))))
 
     class InWorker(torch.utils.data.IterableDataset):
         def __iter__(self):
