@@ -16,7 +16,7 @@ would admit nobody, against P6. Holding the verdict back until the adoption woul
 **Fix.** A round writes its snapshot to the regional model too. An adoption writes the version's buffers, and over them the region's snapshots that the version has not judged.
 So a region's weights and buffers are always of the same round.
 
-**What is left.** Another region has the leaver's buffers only once it has adopted their version. A site that joins there sooner gets that region's own newest snapshot, or the version before.
+**What was left.** Another region has the leaver's buffers only once it has adopted their version. That has [a page of its own](next-region-gets-old-buffers.md).
 
 **Tests.** `Training.ASiteThatJoinsBeforeALeaversVersionIsAdoptedGetsTheLeaversBuffers` has a hub that never adopts the version, so it failed every time.
 `PredictorTest.BuffersAreTheRegionsUntilAVersionSettlesThemAndAnOldDeltaIsNotCountedOn` has the adoptions. The test of loads no longer waits.

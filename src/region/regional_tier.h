@@ -68,6 +68,15 @@ struct FirstWeights {
 // Which sites a region calls for updates. Those that it doesn't call train on, and keep their work.
 enum class Intake { kAll, kLeavingSites, kNone };
 
+// When the sites up to this RegionView::newcomer came, no later version was acknowledged anywhere.
+// The default holds nobody up, as is right for a hub that has no leader to ask.
+struct JoiningPoint {
+  std::uint64_t newcomer = UINT64_MAX;
+  std::uint64_t version = 0;
+
+  bool operator==(const JoiningPoint&) const = default;
+};
+
 // What a region must know of the run. The global tier gives it whole, whenever a part has changed.
 struct RunView {
   // The region's books in the ledger: at the start, and again just before Grant.
@@ -79,6 +88,7 @@ struct RunView {
   bool has_leader = false;
   // The newest version that the hub has heard of, which the region may be far behind.
   std::uint64_t newest = 0;
+  JoiningPoint joining;
   double period_s = 0;         // As in proto::Agenda. Zero until a leader has said it.
   MissedOutage missed_outage;  // The newest.
   Intake intake = Intake::kAll;
@@ -107,6 +117,8 @@ struct RegionView {
   // The incarnation that sites were promised before Grant, or zero. If a later one was granted,
   // they may have been told that their work is lost, so the region's model must be given up.
   std::uint64_t promised = 0;
+  // The last site that came without a model and still waits for one, or zero. The numbers rise.
+  std::uint64_t newcomer = 0;
   // The versions that sites say they have seen, and that the region doesn't know. See Vouch.
   std::vector<Version> unvouched;
   std::vector<TensorSpec> offered_constants;        // See RunView::constants.

@@ -38,6 +38,7 @@ class Contributor {
   void OnStranger();
   [[nodiscard]] const Divergence& divergence() const { return divergence_; }
 
+  void SetJoiningPoint(const JoiningPoint& point) { run_.joining = point; }
   void SetIntake(Intake intake);
   [[nodiscard]] Intake intake() const { return situation_.intake; }
   // Whether intake is limited, and every update that was taken has its verdict.

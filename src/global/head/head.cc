@@ -186,6 +186,7 @@ void Head::MoveModel() {
   if (serving_.leaderless() || (confirmation_ && agreement_.Confirmed(*confirmation_)))
     ledger_lags_ = false;
   if (claims_->Advance()) contributor_->OnStranger();
+  contributor_->SetJoiningPoint(serving_.leaderless() ? JoiningPoint() : claims_->joining_point());
   const std::optional<Version> offer = serving_.OfferToRegion(*claims_);
   const bool adopting = contributor_->Advance(HasLeadersAgenda(), offer, serving_.oldest());
   serving_.NoteShown(sketched());

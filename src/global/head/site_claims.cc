@@ -13,7 +13,9 @@ constexpr double kOfferS = 0.1;
 
 bool SiteClaims::Advance() {
   bool stranger = false;
-  for (const Version& version : region_.view().unvouched) {
+  const RegionView view = region_.view();
+  FindJoiningPoint(view.newcomer);
+  for (const Version& version : view.unvouched) {
     const std::optional<bool> ours = Judge(version);
     // Until it has recovered, it is the disk that may be of another history.
     if (!ours || (!*ours && !agreement_.recovered())) continue;
@@ -23,6 +25,16 @@ bool SiteClaims::Advance() {
     stranger = stranger || !*ours;
   }
   return stranger;
+}
+
+void SiteClaims::FindJoiningPoint(std::uint64_t newcomer) {
+  if (joining_ticket_ && agreement_.Confirmed(*joining_ticket_)) {
+    joining_point_ = {asked_for_, agreement_.ledger().version().value_or(0)};
+    joining_ticket_.reset();
+  }
+  if (joining_ticket_ || newcomer <= asked_for_ || !agreement_.recovered()) return;
+  asked_for_ = newcomer;
+  joining_ticket_ = agreement_.Confirm();
 }
 
 // Reports repeat, and a manifest goes to every hub ahead of the heartbeats. So a large offer goes

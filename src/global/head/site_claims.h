@@ -1,5 +1,5 @@
-// Tells the region whether the versions that its sites have seen are of this run's history,
-// and tells the leader which fingerprints they offer.
+// Tells the region whether the versions that its sites have seen are of this run's history, and
+// which version new sites must get. Tells the leader which fingerprints they offer.
 #pragma once
 
 #include <map>
@@ -24,8 +24,10 @@ class SiteClaims {
   [[nodiscard]] bool AllWithin(VersionNumber version) const {
     return newest_ <= version && region_.view().unvouched.empty();
   }
+  [[nodiscard]] const JoiningPoint& joining_point() const { return joining_point_; }
 
  private:
+  void FindJoiningPoint(std::uint64_t newcomer);
   // Empty while it can't tell yet.
   std::optional<bool> Judge(const Version& version);
 
@@ -34,6 +36,9 @@ class SiteClaims {
   RegionalTier& region_;
   VersionNumber newest_ = 0;                                           // That it has vouched for.
   std::map<std::pair<std::uint64_t, Digest>, std::uint64_t> tickets_;  // Of Agreement::Confirm.
+  JoiningPoint joining_point_{.newcomer = 0};
+  std::uint64_t asked_for_ = 0;  // The last newcomer that `joining_ticket_` covers.
+  std::optional<std::uint64_t> joining_ticket_;
 };
 
 }  // namespace headwater

@@ -53,6 +53,7 @@ class Admission {
 
   // Of the region's model, which may have come from a site, even from one of another run.
   [[nodiscard]] const std::shared_ptr<const Layout>& layout() const { return layout_; }
+  [[nodiscard]] std::uint64_t version() const { return version_; }
   // As the ledger has it. Null until the hub has given a version. No other is a ground for refusal.
   [[nodiscard]] const std::shared_ptr<const Layout>& run_layout() const { return run_layout_; }
   // Whether the region has a model, with these tensors.

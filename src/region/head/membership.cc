@@ -21,6 +21,8 @@ constexpr Duration kResumeWindow = std::chrono::milliseconds(400);
 constexpr Duration kTimeToReturn = std::chrono::milliseconds(3500);
 // A hub that has a version waits this much longer for a gift than the gift should take.
 constexpr Duration kGiftPatience = std::chrono::seconds(2);
+// A hub that gets no further for this long and two periods is as good as cut off.
+constexpr Duration kJoiningPatience = std::chrono::seconds(10);
 constexpr int kGiftBits = 32;
 constexpr double kGiftBytesPerS = 1e9 / 8;
 
@@ -42,12 +44,12 @@ Membership::Membership(const ClusterConfig& config, std::uint64_t hub_nonce, con
       listener_(parts.listener),
       admission_(kResumeWindow) {}
 
-Instant Membership::Advance(Instant now) {
+Instant Membership::Advance(Instant now, Duration period) {
   const auto has_unread = std::bind_front(&RegionDriver::HasUnread, &driver_);
   for (const SiteId site : roster_.Silent(now, has_unread)) {
     Remove(site, "removed", "it fell silent");
   }
-  Review();
+  Review(now, period);
   AskDonor(now);
   return now + std::min(roster_.tick(), kResumeWindow / 4);
 }
@@ -229,10 +231,24 @@ void Membership::Welcome(ConnectionId connection, const Applicant& hello) {
   if (adrift_) SendAdrift(connection);
 }
 
-void Membership::Review() {
+// The last phase of its job may just have left another region. With an older version, the site
+// would repeat that phase's steps, and overwrite its buffers.
+bool Membership::AwaitsNewerVersion(SiteEntry& site, Instant now, Duration period) const {
+  if (site.held()) return false;
+  const std::uint64_t shown = admission_.version();
+  if (!site.joining) site.joining = {.shown = shown, .since = now};
+  SiteEntry::Joining& joining = *site.joining;
+  if (std::exchange(joining.shown, shown) != shown) joining.since = now;
+  if (!joining.due && site.id <= joining_point_.newcomer) joining.due = joining_point_.version;
+  return shown < joining.due.value_or(UINT64_MAX) &&
+         now < joining.since + kJoiningPatience + 2 * period;
+}
+
+void Membership::Review(Instant now, Duration period) {
   if (!std::exchange(review_due_, false)) return;
   std::vector<std::pair<SiteId, std::string>> refusals;
   offered_.clear();
+  newcomer_ = 0;
   for (auto& [id, site] : roster_.sites()) {
     admission_.NoteClaim(site);
     // It may have been let in before the hub had recovered, on its own word.
@@ -240,7 +256,13 @@ void Membership::Review() {
       refusals.emplace_back(id, run.error().message);
     }
     if (site.admitted || asked(id)) continue;
+    if (!site.held()) newcomer_ = std::max(newcomer_, id);
     Admission::Decision decision = admission_.Decide(site);
+    if (decision.kind == Admission::Decision::Kind::kAdmit &&
+        AwaitsNewerVersion(site, now, period)) {
+      decision = {Admission::Decision::Kind::kWait, "the run's newest version"};
+      review_due_ = true;
+    }
     if (decision.kind == Admission::Decision::Kind::kOffer && offered_.empty()) {
       offered_ = admission_.Unrecorded(site.first());
     }

@@ -9,6 +9,7 @@
 #include "region/head/exchange.h"
 #include "region/head/mail.h"
 #include "region/head/model_feed.h"
+#include "region/regional_tier.h"
 
 namespace headwater::regional {
 
@@ -56,11 +57,12 @@ class Membership {
   void SetAdrift(bool adrift);
   // As in proto::Welcome.
   void SetRunHasBegun(bool has_begun) { run_has_begun_ = has_begun; }
+  void SetJoiningPoint(const JoiningPoint& point) { joining_point_ = point; }
   // For good.
   void Refuse(SiteId site, const std::string& reason);
   void Remove(SiteId site, const std::string& state, const std::string& reason);
-  // Returns when to call it again at the latest.
-  Instant Advance(Instant now);
+  // Returns when to call it again at the latest. Versions come `period` apart.
+  Instant Advance(Instant now, Duration period);
 
   // For a change, after which the sites that wait are judged again.
   Admission& Revise() {
@@ -69,6 +71,7 @@ class Membership {
   }
   [[nodiscard]] const Admission& admission() const { return admission_; }
   [[nodiscard]] const std::vector<TensorSpec>& offered_constants() const { return offered_; }
+  [[nodiscard]] SiteId newcomer() const { return newcomer_; }  // As in RegionView.
   // Whether a restarted hub's first model is on its way from a site.
   [[nodiscard]] bool resuming(Instant now) const;
   [[nodiscard]] bool asked(SiteId site) const {
@@ -87,7 +90,8 @@ class Membership {
   Status CheckModel(Applicant& applicant) const;
   void CountFp32(Applicant& rank) const;
   void Welcome(ConnectionId connection, const Applicant& hello);
-  void Review();
+  void Review(Instant now, Duration period);
+  bool AwaitsNewerVersion(SiteEntry& site, Instant now, Duration period) const;
   void Admit(SiteEntry& site);
   void AskDonor(Instant now);
   // Whether the run has a model, and this rank has another.
@@ -114,6 +118,8 @@ class Membership {
 
   Admission admission_;
   std::vector<TensorSpec> offered_;
+  JoiningPoint joining_point_;
+  SiteId newcomer_ = 0;
   bool review_due_ = false;
   bool drained_ = false;
   bool adrift_ = false;

@@ -51,7 +51,7 @@ Region::Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_non
 }
 
 Instant Region::Advance(Instant now) {
-  const Instant wake = membership_.Advance(now);
+  const Instant wake = membership_.Advance(now, FromSeconds(run_.period_s));
   if (in_touch() || !in_touch_at_) in_touch_at_ = now;
   membership_.SetAdrift(takeover_ && now - *in_touch_at_ > *takeover_);
   // Adopting a version first would waste the gift, and every site would fetch a whole model.
@@ -66,6 +66,7 @@ Instant Region::Advance(Instant now) {
 void Region::SetRun(const RunView& run, Instant now) {
   membership_.SetRunHasBegun(run.newest > 0);
   const RunView last = std::exchange(run_, run);
+  if (run.joining != last.joining) membership_.SetJoiningPoint(run.joining);
   if (run.books != last.books) {
     mail_.SetBooks(*run.books);
     meter_.Recall(*run.books);
@@ -92,6 +93,7 @@ RegionView Region::view(Instant now) const {
           .has_sites = !roster_.sites().empty(),
           .awaited = Awaited(),
           .promised = mail_.book().promised(),
+          .newcomer = membership_.newcomer(),
           .unvouched = membership_.admission().unvouched(),
           .offered_constants = membership_.offered_constants(),
           .demand = subleases_.demand(),

@@ -31,6 +31,13 @@ struct SiteEntry {
   bool quarantined = false;
   bool called = false;      // At least once.
   std::string waiting_for;  // Until it is admitted.
+  // For a site that came without a model, once only the region's version can keep it waiting.
+  struct Joining {
+    std::optional<std::uint64_t> due;  // As JoiningPoint::version.
+    std::uint64_t shown = 0;           // The region's version, and since when the site has seen it.
+    Instant since;
+  };
+  std::optional<Joining> joining;
 
   [[nodiscard]] const Applicant& first() const { return ranks.begin()->second.hello; }
   [[nodiscard]] bool complete() const { return ranks.size() == first().ranks; }
