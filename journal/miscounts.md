@@ -41,6 +41,12 @@ A site's peers are the median site of each region. Counting its neighbours one b
 Tallies carry what that site *claimed*. With counted figures, lone
 sites that all jumped together would hold each other back for ever. The three floats cost 15 bytes a delta.
 
+## What can't be known
+
+Take two sites. One has a batch of 800 tokens and says so. The other has 100, and each of its 8 ranks reports the whole batch. Both send the same counts at the same times.
+Their updates differ in noise, but so do those of sound sites with other data, and Adam gives both the same size. Likewise, a run's only site that moves to 128 times the machines
+sends what one with a new miscount sends. So no rule at the hub is right for both of either pair. `test_miscounts.py` has an expected failure for each.
+
 ## The cap
 
 | Where | For | Against |

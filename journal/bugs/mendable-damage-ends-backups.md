@@ -10,4 +10,6 @@
 
 **Test.** `test_a_backup_waits_until_a_damaged_entry_is_mended`.
 
-**Cost.** If no hub has a good copy, a command fails only at its timeout.
+**Cost.** If no hub has a good copy, a backup fails only at its timeout.
+
+**Still open.** `members` and `ledger` ask one hub once, so they still fail on such an entry. That is [a cause of its own](commands-take-one-hubs-view.md).

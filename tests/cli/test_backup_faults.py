@@ -9,8 +9,9 @@ from pathlib import Path
 import numpy as np
 import pytest
 from backups import ShapedRun, back_up, saved_in
-from command import BIN, eventually, objects, output, preloading
+from command import BIN, REGIONS, eventually, objects, output, preloading
 from headwater import ArraySite, Data
+from local_run import step_until
 
 # Of the calls on paths that match FAIL_PATH, it fails number FAIL_AT, or each one of FAIL_CALL.
 FAILING_CALLS = r"""
@@ -161,3 +162,33 @@ def test_repeated_backups_save_a_bar_and_a_setting_that_came_with_no_version(run
     output("budget", run.folder, "--region=north", "--mbit-s=1234")
     assert b"budget_mbit_s = 1234" in files_of(backup_number(3))["backup.hw"]
     assert [each.version for each in saved_in(hubs.log("backup"))] == [first.version] * 3
+
+
+@pytest.fixture
+def damaged(tmp_path):
+    """North has a damaged entry, and the hubs that could mend it are down."""
+    with ShapedRun(tmp_path / "run", 'beat = "fastest"\nround_steps = 1', regions=REGIONS) as run:
+        site = run.join(ArraySite, {"w": (weights := np.zeros(2048, np.float32))})
+        chapter = run.folder / "data/north/chapters/000000.hw"
+        while site.version.number < 1200:  # The hub has the last 1,024 entries in memory.
+            step_until(
+                lambda last=site.version.number: site.version.number > last,
+                lambda: np.add(weights, 1, out=weights),
+                lambda: site.step(1),
+            )
+        site.leave()
+        output("drain", run.folder, "--timeout-s=60")
+        hubs = run._hubs
+        hubs.kill("east", "west")
+        with chapter.open("r+b") as file:
+            file.seek(chapter.stat().st_size // 10)
+            file.write(b"rot")
+        yield hubs
+
+
+def test_a_backup_waits_until_a_damaged_entry_is_mended(damaged, target):
+    options = "--region=north", "--allow-old", "--every=1s", "--timeout-s=2"
+    damaged.start("backup", BIN / "headwater", "backup", damaged.folder, target, *options)
+    damaged.logs("backup", "is damaged on this hub's disk")
+    damaged.serve_all("east", "west")
+    damaged.logs("backup", "wrote version")

@@ -8,6 +8,9 @@ from backups import back_up
 from command import BIN, eventually, output, refusal
 from headwater_lab.running.ports import reserve_ports
 from hubs import SharingHubs
+from known_bug import known_bug
+from test_backups import set_budget
+from test_host_troubles import Nat
 
 WEED = BIN.parents[1] / ".venv/seaweedfs/bin/weed"
 KEY, SECRET = "tester", "the-secret-of-a-test"
@@ -94,6 +97,23 @@ def test_a_bucket_keeps_backups_and_each_mistake_is_named(hubs, endpoint, tmp_pa
     rclone(endpoint, "deletefile", kept.place.replace("s3://", ":s3:") + "/part-1")
     assert "part-1 is missing" in refusal(*init("third"))
     assert not (tmp_path / "third").exists()
+
+
+def test_a_backup_to_a_bucket_stays_within_the_budget(hubs, endpoint, monkeypatch):
+    hubs.serve_all()
+    hubs.site("oslo", "north", values=100_000)
+    hubs.advance("north", 1)
+    output("drain", hubs.folder)
+    hubs.kill("oslo")
+    set_budget(hubs, 0.5)
+    [port] = reserve_ports(1)
+    wan = Nat({port: int(endpoint.rpartition(":")[2])})
+    monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{port}")
+    back_up(hubs.folder, "s3://pail/run")
+    wan.ended = True
+    most = max(sum(size for t, size in wan.carried if 0 <= t - t0 < 5) for t0, _ in wan.carried)
+    with known_bug("rclone gathers a whole chunk, and sends it at once"):
+        assert 8 * most / 5 <= 0.5e6
 
 
 @pytest.mark.parametrize("lacking", ["ENDPOINT_URL", "ACCESS_KEY_ID", "SECRET_ACCESS_KEY"])

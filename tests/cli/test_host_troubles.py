@@ -9,6 +9,7 @@ import signal
 import socket
 import subprocess
 import threading
+import time
 import tomllib
 from multiprocessing.connection import wait
 
@@ -31,6 +32,7 @@ class Nat:
 
     def __init__(self, routes):
         self.writes, self.ended = {}, False
+        self.carried = []  # The time and size of every write.
         self.servers = {
             socket.create_server(("127.0.0.1", port)): to for port, to in routes.items()
         }
@@ -52,6 +54,7 @@ class Nat:
         ):
             while data := (ready := wait([near, far])[0]).recv(1 << 16):
                 (far if ready is near else near).sendall(data)
+                self.carried.append((time.monotonic(), len(data)))
                 self.writes[near] = self.writes.get(near, 0) + 1
         self.writes.pop(near, None)
 

@@ -5,6 +5,7 @@ import subprocess
 import time
 
 import pytest
+from known_bug import known_bug
 from local_run import HEADWATER, PATIENCE_S, LocalRun, headwater_command, step_until
 from test_health import Walker, hubs_of
 
@@ -92,6 +93,29 @@ def test_a_miscount_from_the_first_step_is_named_and_its_cap_outlasts_a_restart(
         assert 0 < books_of(run, ODD)["applied_tokens"] - before < 10**9
         headwater_command("uncap", run.folder, *site)
         says("headwater cap")
+
+
+def test_a_site_that_counts_each_token_eight_times_is_booked_at_its_true_count(tmp_path):
+    with LocalRun(tmp_path / "run") as run:
+        sound, odd = Walker(run, 1), Walker(run, 2, 8 * 100, region="south", name="odd")
+        pass_versions([odd, sound], 10)
+        odd.site.leave(PATIENCE_S)
+        books = books_of(run, "odd")
+        with known_bug("a site with eight times the batch sends the same counts"):
+            assert books["applied_tokens"] == 100 * books["applied_steps"]
+
+
+def test_a_runs_only_site_may_grow_its_batch_at_once(tmp_path):
+    with LocalRun(tmp_path / "run", regions=["north"]) as run:
+        only = Walker(run, 1, name="only")
+        pass_versions([only], 20)
+        step_until(lambda: all(each.verdict != "pending" for each in only.site.receipts))
+        only.tokens *= 128
+        pass_versions([only], 10)
+        only.site.leave(PATIENCE_S)
+        books = books_of(run, "only")
+        with known_bug("a miscount makes the same jump"):
+            assert books["applied_tokens"] > 10 * 100 * books["applied_steps"]
 
 
 @pytest.mark.parametrize(
