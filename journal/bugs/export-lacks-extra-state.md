@@ -21,3 +21,5 @@ A full fix needs a new kind of stored value: bytes of any length that one site's
 
 **Seen on the way.** A hook that exchanges the names of two parameters of one shape fits a run of release 0.2.0 under the wrong names, so the site
 gets the two exchanged. No real model is known to have such a hook.
+
+`test_saved_names.py` has a test that is expected to fail for each of the two.

@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 import torch
 from headwater.pytorch.selections import Selection
+from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun, step_until
 from loops import EXACT
 from safetensors.torch import load_file, save_file
@@ -192,6 +193,23 @@ def test_join_says_that_an_export_will_lack_extra_state(run, caplog):
     [said] = [each for each in caplog.messages if "_extra_state" in each]
     assert "'1._extra_state'" in said
     assert "strict=False" in said
+
+
+def test_the_export_of_a_model_with_a_further_key_loads_strictly(run):
+    model = nn.Linear(2, 2)
+    model.register_state_dict_post_hook(lambda _, state, *__: state.update(format=torch.ones(1)))
+    saved, exported = train(run, model), load_file(run.export())
+    with known_bug("a run has only parameters and buffers"):
+        assert exported.keys() == saved.keys()
+
+
+def test_a_save_that_exchanges_two_names_gets_its_own_weights_from_a_run_of_release_0_2(exact):
+    earlier, later = (nn.ParameterDict({name: torch.randn(8) for name in "ab"}) for _ in range(2))
+    later.register_state_dict_post_hook(lambda _, x, *__: x.update(a=x["b"], b=x["a"]))
+    first = train(exact, earlier)
+    exact.join(headwater.join, later)
+    with known_bug("both namings fit the run"):
+        torch.testing.assert_close(later["a"].data, first["a"])
 
 
 def test_join_says_so_too_of_a_key_that_a_hook_adds(run, caplog):
