@@ -40,6 +40,7 @@ class Case:
     steps: int = 400
     at: int = 100
     until: int = 10**9
+    blend: int = 1  # Another text takes over the batches in so many steps.
     version_steps: int = 8
     step_s: float = 0.1
     seed: int = 0
@@ -71,6 +72,11 @@ def text_of(name: str) -> Tensor:
         with gzip.open("/usr/share/dictd/gcide.dict.dz") as file:
             data = file.read(10_000_000)
     return torch.frombuffer(bytearray(b" ".join(data.split())), dtype=torch.uint8).long()
+
+
+def rows_of(name: str, count: int) -> Tensor:
+    text = text_of(name)
+    return text[torch.randint(len(text) - LENGTH, (count, 1)) + torch.arange(LENGTH + 1)]
 
 
 class Transformer(nn.Module):
@@ -120,11 +126,13 @@ class Member:
         if (self.odd == "late" and step < case.at) or step % (6 if odd == "slow" else self.slower):
             return
         rows = {"small": 1, "ramp": 1 << abs(step - case.at) // 60}.get(odd, case.rows)
-        text = text_of(
-            odd if odd in ("ru", "ja", "code", "garbage", "zeros", "page") else case.text
-        )
-        firsts = torch.randint(len(text) - LENGTH, (rows, 1))
-        self.model(text[firsts + torch.arange(LENGTH + 1)]).backward()
+        batch = rows_of(case.text, rows)
+        if odd in ("ru", "ja", "code", "garbage", "zeros", "page"):
+            others = min(rows, round(rows * (step + 1 - case.at) / case.blend))
+            batch[:others] = rows_of(odd, others)
+        loss = self.model(batch)
+        loss.backward()
+        self.site.report_loss(loss)
         for gradient in (each.grad for each in self.model.parameters() if odd in FAULTS):
             assert gradient is not None
             gradient *= factor_of(odd, gradient)

@@ -58,11 +58,15 @@ void UpdateRule::CloseRound(double now, const std::vector<Floats>& steps) {
 }
 
 void UpdateRule::Close() {
+  const double left_at = now_;
   next_seal_ = std::numeric_limits<double>::infinity();
   for (const bool closing : {false, true}) {
     if (closing || now_ > sealed_at_) Seal(now_, closing);
     if (!flights_.empty()) AdvanceTo(flights_.back().acknowledged_at);
   }
+  // Time counts the sites' steps, so none of it has passed if they come back.
+  now_ = sealed_at_ = left_at;
+  next_seal_ = left_at + settings_.version_steps;
 }
 
 bool UpdateRule::CutOff(std::size_t region, double now) const {
@@ -149,15 +153,14 @@ void UpdateRule::Seal(double now, bool closing) {
   if (const std::uint64_t every = settings_.drop_every; every > 0 && (versions_ + 1) % every == 0) {
     DropRests(versions_ / every % regions_.size());
   }
-  flight.rule = closing ? ClosingRule(settings_.hub, last_rule_, run_)
-                        : OuterRuleFor(settings_.hub, shares, steps, run_, settings_.outer);
+  const proto::OuterRule wanted = OuterRuleFor(settings_.hub, shares, steps, run_, settings_.outer);
+  flight.rule = closing ? ClosingRule(last_rule_) : RuleAfter(settings_.hub, last_rule_, wanted);
   SetArithmetic(++versions_, last_rule_, flight.rule);
   last_rule_ = flight.rule;
   const RunSoFar& before = flights_.empty() ? run_ : flights_.back().run;
   flight.run = {before.steps + steps,
                 FollowDrift(before.drift,
-                            {LowerMedian(drifts), steps, LowerMedian(alignments), step_size_, 1}),
-                settings_.bits};
+                            {LowerMedian(drifts), steps, LowerMedian(alignments), step_size_, 1})};
   flights_.push_back(std::move(flight));
   bits_ += closing ? 0 : bits;
 }

@@ -20,7 +20,8 @@ class UpdateRule {
   void CloseRound(double now, const std::vector<Floats>& steps);
   // Of a typical site's step, which the adaptive beat heeds.
   void SetStepSize(double size) { step_size_ = size; }
-  // The sites have left. Acknowledges their last work, and then the closing version.
+  // The sites have left. Acknowledges their last work, and then the closing version. They may
+  // come back afterwards.
   void Close();
 
   [[nodiscard]] const Floats& regional(std::size_t region) const { return regions_[region].model; }

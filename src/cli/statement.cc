@@ -12,14 +12,14 @@ std::string NameOf(const ClusterConfig& config, RegionId region) {
 }
 
 Json LineOf(const std::string& region, const Json& site, const Account& account,
-            std::uint64_t hub_restarts, Quarantines::State quarantine) {
+            std::uint64_t hub_restarts) {
   return {{"region", region},
           {"site", site},
           {"applied_tokens", account.applied_tokens},
           {"refused_tokens", account.refused_tokens},
           {"applied_steps", account.applied_steps},
           {"newest_applied_update", account.newest_applied_update},
-          {"quarantine", headwater::NameOf(quarantine)},
+          {"quarantine", headwater::NameOf(proto::Quarantine::NONE)},
           {"hub_restarts", hub_restarts}};
 }
 
@@ -31,8 +31,7 @@ void AddLegacy(const proto::Legacy& legacy, std::vector<Json>& lines) {
   for (const proto::Legacy::Account& account : legacy.accounts()) {
     const Json site = account.has_site() ? Json(account.site()) : Json();
     const auto [place, is_new] = places.try_emplace({Json(account.region()), site}, lines.size());
-    if (is_new)
-      lines.push_back(LineOf(account.region(), site, Account(), 0, proto::Quarantine::NONE));
+    if (is_new) lines.push_back(LineOf(account.region(), site, Account(), 0));
     const auto add = [&line = lines[place->second]](const char* key, std::uint64_t more) {
       line[key] = line[key].get<std::uint64_t>() + more;
     };
@@ -115,12 +114,19 @@ std::vector<Json> Statement::Lines(const ClusterConfig& config) const {
     for (const auto& [site, account] : region.sites) {
       const std::string name = site == kUnnamed ? "" : region.reader.names()[site];
       lines.push_back(LineOf(NameOf(config, id), site == kUnnamed ? Json() : Json(name), account,
-                             region.hub_restarts, quarantines_.InForce(id, name)));
+                             region.hub_restarts));
     }
     std::ranges::sort(std::span(lines).subspan(first), std::less(),
                       [](const Json& line) -> const Json& { return line.at("site"); });
   }
   AddLegacy(legacy_, lines);
+  for (RegionId id = 0; id < config.regions.size(); ++id) {
+    for (Json& line : lines) {
+      if (line.at("region") != config.regions[id].name) continue;
+      const std::string site = line.at("site").is_null() ? "" : line.at("site").get<std::string>();
+      line["quarantine"] = headwater::NameOf(quarantines_.InForce(id, site));
+    }
+  }
   return lines;
 }
 
@@ -132,6 +138,16 @@ void Statement::Bequeath(const ClusterConfig& config, proto::Legacy& legacy) con
     account.set_applied_tokens(line.at("applied_tokens"));
     account.set_refused_tokens(line.at("refused_tokens"));
     account.set_applied_steps(line.at("applied_steps"));
+  }
+}
+
+void Statement::BequeathQuarantines(const ClusterConfig& config, proto::Legacy& legacy) const {
+  const proto::QuarantineList list = quarantines_.List();
+  for (const proto::Quarantine& entry : list.entries()) {
+    proto::Legacy::Member& member = *legacy.add_quarantines();
+    member.set_region(NameOf(config, entry.region()));
+    member.set_site(entry.site());
+    member.set_state(entry.state());
   }
 }
 

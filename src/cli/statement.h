@@ -29,6 +29,7 @@ class Statement {
   [[nodiscard]] std::vector<Json> Lines(const ClusterConfig& config) const;
   // Writes its accounts down for a run that goes on from this one.
   void Bequeath(const ClusterConfig& config, proto::Legacy& legacy) const;
+  void BequeathQuarantines(const ClusterConfig& config, proto::Legacy& legacy) const;
 
  private:
   // Stands for all sites in the entries of releases that recorded only regions.

@@ -111,6 +111,7 @@ struct RegionView {
   // Whether intake is limited or no site trains, and all that was taken has been folded.
   bool at_rest = false;
   bool has_sites = false;
+  bool all_quarantined = false;
   // The sequence of the newest delta with the last work of a site that waits to leave, or zero. It
   // may be the open one.
   std::uint64_t awaited = 0;
@@ -119,6 +120,8 @@ struct RegionView {
   std::uint64_t promised = 0;
   // The last site that came without a model and still waits for one, or zero. The numbers rise.
   std::uint64_t newcomer = 0;
+  // It must also be if the region took work before Grant that the ledger shuts out or limits.
+  bool misjudged = false;
   // The versions that sites say they have seen, and that the region doesn't know. See Vouch.
   std::vector<Version> unvouched;
   std::vector<TensorSpec> offered_constants;        // See RunView::constants.

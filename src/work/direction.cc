@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 namespace headwater::judging {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 // Values are cut at four times their root mean square, so that a few can't decide the agreement.
 constexpr float kLargestCode = 127;
 constexpr double kUsualCode = kLargestCode / 4;
+constexpr double kMiddleHalfOfNormal = 1.349;  // In standard deviations.
 
 int ProductOf(const auto& left, const auto& right) {
   int sum = 0;
@@ -60,6 +62,25 @@ std::optional<double> Direction::AgreementWith(const Direction& other) const {
   }
   if (2 * moved < patches_.size() * kPatchValues) return std::nullopt;
   return product / (length_ * other.length_);
+}
+
+std::optional<double> Direction::GrainBeside(const Direction& other) const {
+  if (patches_.size() != other.patches_.size()) return std::nullopt;
+  std::vector<double> agreements;
+  for (std::size_t at = 0; at < patches_.size(); ++at) {
+    const auto& [own, own_moved] = patches_[at];
+    const auto& [theirs, their_moved] = other.patches_[at];
+    const double squares = static_cast<double>(ProductOf(own, own)) * ProductOf(theirs, theirs);
+    if (std::cmp_less(std::popcount(own_moved & their_moved), kPatchValues / 2) || squares == 0)
+      continue;
+    agreements.push_back(
+        std::atanh(std::clamp(ProductOf(own, theirs) / std::sqrt(squares), -0.999, 0.999)));
+  }
+  if (2 * agreements.size() <= patches_.size()) return std::nullopt;
+  // By the middle half, since the rows of rare tokens coast on their momentum, also in noise.
+  std::ranges::sort(agreements);
+  const double spread = agreements[3 * agreements.size() / 4] - agreements[agreements.size() / 4];
+  return spread / kMiddleHalfOfNormal * std::sqrt(kPatchValues - 2.0);
 }
 
 double Direction::chance() const {

@@ -18,6 +18,10 @@ class Direction {
   // The cosine between them. Empty unless at least half of the values move in both, since work on
   // other rows or layers says nothing.
   [[nodiscard]] std::optional<double> AgreementWith(const Direction& other) const;
+  // How widely their agreement varies from patch to patch, where that of noise is 1. A row of a
+  // true gradient is a mix of the layer's inputs, which lie in few directions whatever the data
+  // teaches.
+  [[nodiscard]] std::optional<double> GrainBeside(const Direction& other) const;
   // The standard deviation of its agreement with pure noise.
   [[nodiscard]] double chance() const;
   // How it has turned away from an earlier one.

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <utility>
+#include <vector>
 
 namespace headwater::judging {
 namespace {
@@ -13,23 +16,27 @@ constexpr double kRecentSteps = 28;
 constexpr std::size_t kRecentStints = 4;
 constexpr double kPastStints = 50;
 
-// The cosine with what the neighbours have in common. Part of that is their undoing of the
-// dissenters' work, so other data comes closer to it the larger the dissenters' share is.
-double MirrorAt(double share) { return std::clamp(-0.18 - 1.5 * share, -0.8, -0.28); }
-constexpr int kMirrorStints = 3;
-// A flipped site soon runs off in a direction of its own, so its last stint needs only so much.
-constexpr double kFadedMirror = 0.6;
+constexpr std::size_t kLossesKept = 16;
+// A loss climbs if it rises for so many stints, none of which makes over this share of the rise,
+// and still grows by this factor in the last few.
+constexpr std::ptrdiff_t kRisingStints = 5;
+constexpr double kMostOfRise = 0.4;
+constexpr double kStillRising = 1.1;
+// Of the root of the others' agreement among themselves.
+constexpr double kStronglyOpposed = -0.3;
+// How far above its own earlier loss and the others' it must climb if they oppose it so, or less.
+constexpr double kFarLoss = 2;
+constexpr double kVeryFarLoss = 3;
+// Such a site runs off in one direction, where a passing spike swings to and fro.
+constexpr double kRunawayCourse = 0.6;
+// A site that its neighbours hold in place is their mirror, by this much of that root, and has
+// their loss, within this factor.
+constexpr double kMirror = -0.6;
+constexpr double kSameLoss = 1.25;
 // Neighbours that agree more have no noise, so they are one witness, and not training on samples.
 constexpr double kIdentical = 0.995;
-// Of the other regions' agreement among themselves. Their work is whitened, so it mirrors nothing.
-constexpr double kAgainstRegions = -0.4;
-constexpr double kLeastAgainstRegions = -0.07;
-// The other regions' figures take two versions to come, and may yet show that they are the broken.
-constexpr std::uint64_t kVersionsAgainstRegions = 4;
-// A flipped region may have run off in a direction of its own by then, so this much is remembered.
-constexpr double kFarAgainstRegions = -0.2;
-// A wrong sign shows as soon as the optimizer's momentum has turned. A tug between data builds up.
-constexpr double kSuddenSteps = 20;
+// Withholding a wrong sign lowers the site's loss to under this share.
+constexpr double kRelieved = 0.75;
 
 // These are in deviations by chance of one stint. Momentum makes a mean of stints little surer.
 constexpr double kClear = 4;
@@ -48,21 +55,94 @@ constexpr double kMomentum = 0.92;
 constexpr double kCourseSteps = 20;
 // Less may be luck or weight decay.
 constexpr double kLeastCourse = 0.08;
-// Where peers agree this strongly, other data holds a strong course too.
-constexpr double kStrongDue = 0.45;
-constexpr double kStrongCourse = 0.12;
+// Noise comes at once, while a course fades slowly as the model learns the site's data.
+constexpr double kSudden = 3;  // Times the recent stints.
+// As in Direction::GrainBeside.
+constexpr double kNoGrain = 1.2;
+constexpr double kClearGrain = 1.5;
+constexpr std::size_t kGrainsKept = 4;
+
+using Stints = std::pair<std::deque<Stint>::const_iterator, std::deque<Stint>::const_iterator>;
+
+// Empty unless most of the stints have such a reading.
+std::optional<Reading> MeanOf(const Stints& stints, Stint::With with, bool of_squares = false) {
+  Reading sum;
+  double count = 0;
+  for (auto stint = stints.first; stint != stints.second; ++stint) {
+    const std::optional<Reading>& one = stint->readings.at(with);
+    if (!one) continue;
+    sum.own += one->own * (of_squares ? one->own : 1);
+    sum.peers += one->peers * (of_squares ? one->peers : 1);
+    sum.chance += one->chance;
+    ++count;
+  }
+  if (2 * count <= static_cast<double>(stints.second - stints.first)) return std::nullopt;
+  return Reading{sum.own / count, sum.peers / count, sum.chance / count};
+}
+
+// The loss from which these have climbed to the last, if they have. A version pulls a region back a
+// little, so each is compared with the last but one.
+std::optional<double> FootOfClimb(const std::vector<double>& losses) {
+  auto foot = std::prev(losses.end());
+  while (foot != losses.begin() &&
+         (foot[-1] < *foot || (foot - losses.begin() > 1 && foot[-2] < *foot)))
+    --foot;
+  if (losses.end() - foot <= kRisingStints) return std::nullopt;
+  const auto is_jump = [&](double from, double to) {
+    return to - from > kMostOfRise * (losses.back() - *foot);
+  };
+  // A ratio means nothing for a loss that comes near zero.
+  const bool climbs = 2 * std::ranges::min(losses) > std::abs(*foot) &&
+                      losses.back() > kStillRising * *(losses.end() - kRecentStints) &&
+                      std::adjacent_find(foot, losses.end(), is_jump) == losses.end();
+  return climbs ? std::optional(*foot) : std::nullopt;
+}
+
+// Whether the site agreed with its neighbours, and has turned into their mirror. New data on either
+// side would have shown in the losses. Requires kRecentStints.
+bool HasTurnedRound(const std::deque<Stint>& stints) {
+  const auto near = [](const Stint& stint) {
+    return stint.readings[Stint::kNeighbours].value_or(Reading());
+  };
+  const auto has_their_loss = [&](const Stint& stint) {
+    const double own = stint.loss.value_or(0);
+    const double theirs = near(stint).loss.value_or(0);
+    return own < kSameLoss * theirs && theirs < kSameLoss * own;
+  };
+  const auto mirrors = [&](const Stint& stint) {
+    const Reading reading = near(stint);
+    // If the other regions agree with the site, its neighbours are the ones that have turned.
+    const Reading far = stint.readings[Stint::kOtherRegions].value_or(Reading());
+    if (far.own > kNothing * far.chance) return false;
+    return reading.peers > kLeastDue && reading.peers < kIdentical &&
+           reading.own < kMirror * std::sqrt(reading.peers);
+  };
+  const auto agrees = [&](const Stint& stint) {
+    return near(stint).own > std::max(near(stint).peers / 2, kLeastDue);
+  };
+  return std::ranges::all_of(stints, has_their_loss) &&
+         std::all_of(stints.end() - (kRecentStints - 1), stints.end(), mirrors) &&
+         std::ranges::any_of(stints, agrees);
+}
 
 }  // namespace
 
-Evidence::Evidence(bool is_new) {
-  if (!is_new) against_neighbours_.lukewarm_steps = against_regions_.lukewarm_steps = INFINITY;
-}
-
 Fault Evidence::Accuses(Stint stint) {
   Add(std::move(stint));
-  const bool mirrors = MirrorsNeighbours();
-  if (OpposesOtherRegions() || mirrors) return Fault::kOpposite;
-  return IsNoise() ? Fault::kNoise : Fault::kNone;
+  if (full() && Course(/*unknown=*/0) > kLeastCourse) had_course_at_ = stints_.back().own_step;
+  had_grain_ = had_grain_ || Grain() > kClearGrain;
+  found_at_loss_ = RunsAway() ? std::optional(losses_.back().own) : std::nullopt;
+  if (found_at_loss_ || (full() && HasTurnedRound(stints_))) return Fault::kOpposite;
+  if (!IsNoise()) return Fault::kNone;
+  // It may be found again after any release, until it has had a course again.
+  had_course_at_ = INFINITY;
+  return Fault::kNoise;
+}
+
+void Evidence::Watch(Stint stint) {
+  const auto past = past_;
+  Add(std::move(stint));
+  past_ = past;
 }
 
 bool Evidence::Clears(Stint stint) {
@@ -75,29 +155,37 @@ bool Evidence::Clears(Stint stint) {
     sum += std::clamp(reading->own / reading->chance, -2 * kClear, kClear);
     ++count;
   }
-  const auto past = past_;
-  Add(std::move(stint));
-  past_ = past;
+  if (found_at_loss_ && stint.loss && *stint.loss < kRelieved * *found_at_loss_)
+    found_at_loss_.reset();
+  Watch(std::move(stint));
+  // Its loss is as high without its work, so that was not the cause.
+  if (found_at_loss_ && full() && losses_.size() >= kRecentStints) return true;
   if (count == 0) return false;
   recovery_ = std::lerp(recovery_, sum / std::sqrt(count), 1.0 / 6);
   slow_recovery_ = std::max(0.0, std::lerp(slow_recovery_, sum / std::sqrt(count), 1.0 / 128));
   if (recovery_ > 0.75 * kClear || slow_recovery_ > 0.25 * kClear) return true;
-  // Once its peers no longer undo its work, a site with other data is against none of them.
-  const auto is_against = [this](Stint::With with) {
+  return HasOtherData();
+}
+
+// Once its peers no longer undo its work, a site with other data is against none of them. Nor is
+// one with a wrong sign whose few steps have taken it far away, but its loss shows that.
+bool Evidence::HasOtherData() const {
+  const auto speaks_against = [this](Stint::With with) {
+    const auto is_far_off = [with](const Losses& each) {
+      return each.own > kFarLoss * each.others.at(with).value_or(INFINITY) && each.own > 0;
+    };
     const std::optional<Reading> mean = Mean(with);
-    return mean && mean->own < -kNothing * mean->chance;
+    return (mean && mean->own < -kNothing * mean->chance) ||
+           std::ranges::any_of(losses_, is_far_off);
   };
-  has_other_data_ = full() && agreement() && Course(/*unknown=*/0) > kLeastCourse &&
-                    std::ranges::none_of(kAll, is_against);
-  return has_other_data_;
+  return full() && agreement() && Course(/*unknown=*/0) > kLeastCourse &&
+         std::ranges::none_of(kAll, speaks_against);
 }
 
 void Evidence::Reopen() {
   stints_.clear();
-  against_neighbours_ = against_regions_ = {};
-  // The tug that it was mistaken by will come back at once.
-  if (std::exchange(has_other_data_, false))
-    against_neighbours_.lukewarm_steps = against_regions_.lukewarm_steps = INFINITY;
+  losses_.clear();
+  grains_.clear();
   recovery_ = slow_recovery_ = 0;
 }
 
@@ -116,7 +204,17 @@ bool Evidence::is_low() const {
 }
 
 void Evidence::Add(Stint stint) {
-  stint_steps_ = stints_.empty() ? 0 : stint.step - stints_.back().step;
+  if (stint.loss) {
+    Losses& losses = losses_.emplace_back(Losses{*stint.loss});
+    for (const auto with : kAll)
+      losses.others.at(with) = stint.readings.at(with).value_or(Reading()).loss;
+    if (losses_.size() > kLossesKept) losses_.pop_front();
+  }
+  if (const auto grain =
+          full() ? stint.direction.GrainBeside(stints_.front().direction) : std::nullopt) {
+    grains_.push_back(*grain);
+    if (grains_.size() > kGrainsKept) grains_.pop_front();
+  }
   stints_.push_back(std::move(stint));
   while (stints_.size() > kRecentStints &&
          stints_.back().own_step - stints_[1].own_step >= kRecentSteps) {
@@ -129,18 +227,7 @@ void Evidence::Add(Stint stint) {
 }
 
 std::optional<Reading> Evidence::Mean(Stint::With with, bool of_squares) const {
-  Reading sum;
-  double count = 0;
-  for (const Stint& stint : stints_) {
-    const std::optional<Reading>& one = stint.readings.at(with);
-    if (!one) continue;
-    sum.own += one->own * (of_squares ? one->own : 1);
-    sum.peers += one->peers * (of_squares ? one->peers : 1);
-    sum.chance += one->chance;
-    ++count;
-  }
-  if (2 * count <= static_cast<double>(stints_.size())) return std::nullopt;
-  return Reading{sum.own / count, sum.peers / count, sum.chance / count};
+  return MeanOf({stints_.begin(), stints_.end()}, with, of_squares);
 }
 
 bool Evidence::full() const {
@@ -165,8 +252,18 @@ double Evidence::Course(double unknown) const {
   return excess / pairs;
 }
 
+std::optional<double> Evidence::Grain() const {
+  if (grains_.size() < kGrainsKept) return std::nullopt;
+  return std::reduce(grains_.begin(), grains_.end()) / kGrainsKept;
+}
+
 bool Evidence::IsNoise() const {
-  if (!full()) return false;
+  // Data that the model already fits has no course either, and agrees with nobody. But it keeps its
+  // grain, and it loses no course when the peers' data changes.
+  if (!full() || Grain().value_or(INFINITY) > kNoGrain) return false;
+  const double now = stints_.back().own_step;
+  if (!had_grain_ && had_course_at_ < now - kSudden * (now - stints_.front().own_step))
+    return false;
   double steady_due = 0;
   for (const auto with : kAll) {
     const std::optional<Reading> mean = Mean(with);
@@ -182,48 +279,30 @@ bool Evidence::IsNoise() const {
     const bool is_steady = std::sqrt(swing.peers) < kSteady * mean->peers;
     if (is_steady) steady_due = std::max(steady_due, due);
   }
-  return steady_due > kLeastDue &&
-         Course(/*unknown=*/1) < (steady_due > kStrongDue ? kStrongCourse : 0);
+  return steady_due > kLeastDue && Course(/*unknown=*/1) < 0;
 }
 
-bool Evidence::MirrorsNeighbours() {
-  const Stint& stint = stints_.back();
-  const std::optional<Reading>& reading = stint.readings[Stint::kNeighbours];
-  if (!reading) return false;
-  const double mirror = MirrorAt(stint.dissent) *
-                        (against_neighbours_.stints + 1 == kMirrorStints ? kFadedMirror : 1);
-  against_neighbours_.Note(
-      stint, stint_steps_, *reading,
-      reading->peers > kLeastDue && reading->peers < kIdentical &&
-          reading->own < std::min(mirror * std::sqrt(reading->peers), -2 * kLeastDue));
-  if (against_neighbours_.stints < kMirrorStints || stint.backed) return false;
-  // A site that pulls the other way for its data's sake still follows the model's swings.
-  double along = 0;
-  std::for_each(stints_.end() - kMirrorStints, stints_.end(), [&](const Stint& each) {
-    const Reading turn = each.readings[Stint::kTurns].value_or(Reading());
-    along += turn.own - std::max(turn.peers / 2, turn.chance);
-  });
-  return along <= 0;
-}
+// Harder data raises a loss too. But peers oppose such a site only once the model is learning its
+// data, and then that loss falls. And if the peers' data changes, their loss is the higher one.
+bool Evidence::RunsAway() const {
+  if (!stints_.back().loss || stints_.size() < kRecentStints) return false;
+  std::vector<double> own;
+  for (const Losses& each : losses_) own.push_back(each.own);
+  const std::optional<double> foot = FootOfClimb(own);
+  const auto earlier = stints_.end() - kRecentStints;
+  if (!foot || stints_.back().direction.AgreementWith(earlier->direction) < kRunawayCourse)
+    return false;
 
-bool Evidence::OpposesOtherRegions() {
-  const Stint& stint = stints_.back();
-  const std::optional<Reading>& reading = stint.readings[Stint::kOtherRegions];
-  if (!reading) return false;
-  // A broken region lowers the others' figures too, since those are of their agreement with all.
-  double peers = 0;
-  for (const Stint& each : stints_) {
-    peers = std::max(peers, each.readings[Stint::kOtherRegions].value_or(Reading()).peers);
-  }
-  if (reading->own < kFarAgainstRegions)
-    far_against_until_ = stint.version + 2 * kVersionsAgainstRegions;
-  if (reading->peers > 0 && reading->own > reading->peers / 3) far_against_until_ = 0;
-  const bool is_against = reading->own < std::min(kAgainstRegions * peers, kLeastAgainstRegions);
-  against_regions_.Note(stint, stint_steps_, *reading,
-                        is_against || stint.version < far_against_until_);
-  return against_regions_.stints >= kVersionsAgainstRegions &&
-         stint.version + 1 >= against_regions_.first_version + kVersionsAgainstRegions &&
-         reading->peers > (is_against ? reading->own / 3 : 2 * kLeastDue);
+  const auto shows_it = [&](Stint::With with) {
+    double theirs = 0;
+    for (const Losses& each : losses_) theirs = std::max(theirs, each.others.at(with).value_or(0));
+    const std::optional<Reading> lately = MeanOf({std::next(earlier), stints_.end()}, with);
+    if (theirs == 0 || !lately || lately->own > -kNothing * lately->chance) return false;
+    const bool strongly =
+        lately->peers > kLeastDue && lately->own < kStronglyOpposed * std::sqrt(lately->peers);
+    return own.back() > (strongly ? kFarLoss : kVeryFarLoss) * std::max(theirs, *foot);
+  };
+  return shows_it(Stint::kNeighbours) || shows_it(Stint::kOtherRegions);
 }
 
 void Evidence::Past::Add(double its, double theirs) {
@@ -235,14 +314,6 @@ void Evidence::Past::Add(double its, double theirs) {
 // A short past counts for little, or a site that is broken from its start would excuse itself.
 double Evidence::Past::ratio() const {
   return peers > 0 ? std::lerp(1, std::clamp(own / peers, 0.0, 1.0), stints / kPastStints) : 1;
-}
-
-void Evidence::Streak::Note(const Stint& stint, double steps, const Reading& reading,
-                            bool is_against) {
-  if (stints == 0) first_version = stint.version;
-  stints = is_against && (stints > 0 || lukewarm_steps <= kSuddenSteps) ? stints + 1 : 0;
-  const bool agrees = reading.own > std::max(reading.peers / 3, kLeastDue);
-  lukewarm_steps = agrees ? 0 : lukewarm_steps + steps;
 }
 
 }  // namespace headwater::judging

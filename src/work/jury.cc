@@ -64,7 +64,9 @@ class Jury::Panel {
     // Witnesses that agree with each other also share their luck.
     const double among = peers.empty() ? 0 : Midmean(peers);
     const double shared = std::lerp(1 / static_cast<double>(own.size()), 1, std::max(0.0, among));
-    return Reading{Midmean(own), among, direction.chance() * std::sqrt(shared)};
+    const std::vector<double> losses = Beside(party, &Party::loss);
+    return Reading{Midmean(own), among, direction.chance() * std::sqrt(shared),
+                   losses.empty() ? std::nullopt : std::optional(Midmean(losses))};
   }
 
   // A figure of each other witness that has it.
@@ -96,13 +98,17 @@ class Jury::Panel {
 };
 
 void Jury::Hear(const std::string& site, const Swatch& swatch, double steps, double tokens,
-                double steps_s, bool is_new) {
+                double steps_s, std::optional<double> loss) {
   if (swatch.empty() || steps == 0) return;
-  Site& known = sites_.try_emplace(site, is_new).first->second;
+  Site& known = sites_[site];
   known.sum.resize(swatch.size());
   std::ranges::transform(known.sum, swatch, known.sum.begin(), std::plus());
   known.steps += steps;
   known.tokens += tokens;
+  if (loss && std::isfinite(*loss)) {
+    known.losses += steps * *loss;
+    known.steps_with_loss += steps;
+  }
   known.steps_s = steps_s;
   known.own_step += steps;
   known.heard_at = step_;
@@ -112,10 +118,11 @@ void Jury::Hear(const std::string& site, const Swatch& swatch, double steps, dou
 void Jury::Hear(const ForeignWork& work) {
   if (work.swatch.empty()) return;
   foreign_direction_ = Direction(work.swatch);
-  foreign_ = {
-      .agreement = work.agreement, .step_tokens = work.step_tokens, .steps_s = work.steps_s};
+  foreign_ = {.agreement = work.agreement,
+              .step_tokens = work.step_tokens,
+              .steps_s = work.steps_s,
+              .loss = work.loss};
   foreign_step_ = step_;
-  ++versions_;
 }
 
 std::vector<Jury::Finding> Jury::Review(
@@ -133,24 +140,13 @@ std::vector<Jury::Finding> Jury::Review(
   const std::vector<double> foreign = panel.Beside(Party(), &Party::foreign);
   foreign_agreement_ = foreign.empty() ? std::nullopt : std::optional(Midmean(foreign));
 
-  std::vector<Stint> stints;
-  double tokens = 0;
-  double dissenting = 0;
-  for (const Party& party : parties) {
-    const auto& near = stints.emplace_back(StintOf(party, panel)).readings[Stint::kNeighbours];
-    if (!party.counts()) continue;
-    tokens += party.tokens;
-    if (near && near->own < near->peers / 3 && near->peers > 0) dissenting += party.tokens;
-  }
-
   std::vector<Finding> findings;
   for (const Party& party : parties) {
     // One or two steps agree and disagree by luck, so a slow site's stint stays open.
     const double pace = PaceBeside(party.steps_s, panel.UsualBeside(party, &Party::steps_s));
     if (pace < 1 && party.site->steps < kStintSteps) continue;
-    Stint& stint = stints[&party - parties.data()];
-    if (tokens > 0) stint.dissent = dissenting / tokens;
-    if (auto finding = EndStint(party, std::move(stint))) findings.push_back(*std::move(finding));
+    if (auto finding = EndStint(party, StintOf(party, panel)))
+      findings.push_back(*std::move(finding));
   }
   std::erase_if(sites_, [this](const auto& each) {
     return step_ - each.second.heard_at > kSiteIsForgottenAfterSteps;
@@ -172,18 +168,24 @@ Jury::Party Jury::PartyOf(const std::string& name, Site& site, Standing standing
           .tokens = site.tokens,
           .step_tokens = site.tokens / site.steps,
           .steps_s = site.steps_s,
-          .foreign = direction.AgreementWith(foreign_direction_)};
+          .foreign = direction.AgreementWith(foreign_direction_),
+          .loss = site.steps_with_loss > 0 ? std::optional(site.losses / site.steps_with_loss)
+                                           : std::nullopt};
 }
 
 std::optional<Jury::Finding> Jury::EndStint(const Party& party, Stint stint) {
   Site& site = *party.site;
   site.sum.clear();
-  site.steps = site.tokens = 0;
+  site.steps = site.tokens = site.losses = site.steps_with_loss = 0;
   site.last = stint.direction;
   if (std::exchange(site.standing, party.standing) != party.standing) site.evidence.Reopen();
   if (party.standing == Standing::kBroken) {
     if (!site.evidence.Clears(std::move(stint))) return std::nullopt;
     return Finding{*party.name, Fault::kNone};
+  }
+  if (party.standing == Standing::kAside) {
+    site.evidence.Watch(std::move(stint));
+    return std::nullopt;
   }
   const Fault fault = site.evidence.Accuses(std::move(stint));
   if (fault == Fault::kNone || party.standing != Standing::kCounts) return std::nullopt;
@@ -192,9 +194,8 @@ std::optional<Jury::Finding> Jury::EndStint(const Party& party, Stint stint) {
 
 Stint Jury::StintOf(const Party& party, const Panel& panel) const {
   Stint stint{.direction = party.directions[Stint::kNeighbours],
-              .step = step_,
               .own_step = party.site->own_step,
-              .version = versions_};
+              .loss = party.loss};
   for (const auto with : {Stint::kNeighbours, Stint::kTurns}) {
     stint.readings.at(with) = panel.Compare(party, with);
   }
@@ -205,10 +206,7 @@ Stint Jury::StintOf(const Party& party, const Panel& panel) const {
   if (party.step_tokens < batch) stint.handicap *= std::sqrt(party.step_tokens / batch);
   if (!party.foreign) return stint;
   stint.readings[Stint::kOtherRegions] = {*party.foreign, foreign_.agreement,
-                                          stint.direction.chance()};
-  const std::vector<double> theirs = panel.Beside(party, &Party::foreign);
-  if (theirs.empty()) return stint;
-  stint.backed = *party.foreign > std::min(Midmean(theirs), Midmean(theirs) / 4);
+                                          stint.direction.chance(), foreign_.loss};
   return stint;
 }
 

@@ -27,9 +27,9 @@ class Jury {
     Fault fault = Fault::kNone;
   };
 
-  // Takes one update. `is_new` if no version has work of the site.
+  // Takes one update.
   void Hear(const std::string& site, const Swatch& swatch, double steps, double tokens,
-            double steps_s, bool is_new);
+            double steps_s, std::optional<double> loss);
   void Hear(const ForeignWork& work);
   // Call after each round.
   std::vector<Finding> Review(const std::function<Standing(const std::string&)>& standing);
@@ -41,11 +41,11 @@ class Jury {
 
  private:
   struct Site {
-    explicit Site(bool is_new) : evidence(is_new) {}
-
-    Swatch sum;  // These three are of the open stint.
+    Swatch sum;  // These five are of the open stint.
     double steps = 0;
     double tokens = 0;
+    double losses = 0;
+    double steps_with_loss = 0;
     Direction last;  // Of the stint before.
     double steps_s = 0;
     double own_step = 0;
@@ -63,6 +63,7 @@ class Jury {
     double step_tokens = 0;
     double steps_s = 0;
     std::optional<double> foreign;
+    std::optional<double> loss;
 
     [[nodiscard]] bool counts() const {
       return standing == Standing::kCounts || standing == Standing::kTrusted;
@@ -80,7 +81,6 @@ class Jury {
   Direction foreign_direction_;
   ForeignWork foreign_;  // Without its swatch.
   double foreign_step_ = 0;
-  std::uint64_t versions_ = 0;
   std::optional<double> foreign_agreement_;
 };
 

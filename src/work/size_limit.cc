@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstdint>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -15,17 +17,24 @@ constexpr double kTimesExpected = 5;
 // How far a member may be above its peers for good, as with other data or a smaller batch.
 constexpr double kTimesPeers = 10;
 // The first pieces of work of a warm-up each grow severalfold.
-constexpr std::uint64_t kNewFor = 4;
+constexpr std::uint32_t kNewFor = 4;
 // Members that start within this many pieces of each other have no seniority.
-constexpr std::uint64_t kYoungFor = 32;
+constexpr std::uint32_t kYoungFor = 32;
 // So many pieces in a row within kTimesPeers prove a member's past.
-constexpr std::uint64_t kProvenAfter = 16;
+constexpr std::uint32_t kProvenAfter = 16;
 // About what a step of Adam changes in pretraining, as a share of the weights.
 constexpr double kLikelyStep = 0.005;
 // How fast the past follows, for each piece of work. A short burst must not become the past.
 constexpr double kRise = 1.25;
 constexpr double kRiseWhileLimited = 1.05;
 constexpr double kFall = 0.9;
+// Peers are warming up while their size is over this many times its mean so far.
+constexpr double kWarmingUp = 1.2;
+// Records whose sizes are within this factor are alike.
+constexpr double kAlike = 1.5;
+
+// Of pieces with so many steps.
+StepSize NoiseOf(double if_noise, double steps) { return {if_noise / std::sqrt(steps), if_noise}; }
 
 }  // namespace
 
@@ -46,59 +55,136 @@ StepSize UsualSize(std::span<const StepSize> members) {
   return {LowerMedian(std::move(if_agreeing)), LowerMedian(std::move(if_noise))};
 }
 
-StepSize SizeLimit::BesideOnePeer(double size, double steps, const StepSize& usual,
-                                  const SizeLimit& peer, double weights) {
-  const double ratio = (passed_ < kNewFor ? size : past_.For(steps)) / usual.For(steps);
-  lead_ = std::max({1.0, kFall * lead_, peer.passed_ < kYoungFor ? ratio : std::min(ratio, lead_)});
-  const double between = std::sqrt(size / steps * usual.if_agreeing);
+SizeLimit::SizeLimit(const proto::SizeRecord& record) : record_(record) {
+  for (const float figure :
+       {record.if_agreeing(), record.if_noise(), record.step(), record.limited_steps(),
+        record.peers_peak(), record.peers_mean(), record.lead()}) {
+    if (!std::isfinite(figure) || figure < 0) record_.Clear();
+  }
+}
+
+StepSize SizeLimit::BesideOnePeer(const Piece& work, const StepSize& usual, const SizeLimit& peer,
+                                  double weights) {
+  // What several peers have settled is not open again once only one is left.
+  if (was_limited() && !record_.has_lead()) return usual;
+  const double own = record_.passed() < kNewFor ? work.size : past().For(work.steps);
+  const double ratio = own / usual.For(work.steps);
+  const double before = record_.lead();
+  const bool have_just_met = peer.record_.passed() < kYoungFor;
+  const double lead =
+      std::max({1.0, kFall * before, have_just_met ? ratio : std::min(ratio, before)});
+  record_.set_lead(static_cast<float>(lead));
+  const double between = std::sqrt(work.size / work.steps * usual.if_agreeing);
   if (between > kLikelyStep * std::max(weights, kLeastWeights)) return usual;
-  return {lead_ * usual.if_agreeing, lead_ * usual.if_noise};
+  return {lead * usual.if_agreeing, lead * usual.if_noise};
 }
 
-void SizeLimit::CompareWithPeers(double size, double steps, const StepSize& usual) {
-  if (like_peers_ == kProvenAfter) return;
-  like_peers_ = size <= kTimesPeers * usual.For(steps) ? like_peers_ + 1 : 0;
-  // Peers that are still warming up don't show yet what size they will have.
-  doubted_ = like_peers_ < kProvenAfter && usual.if_agreeing <= peers_peak_;
-  peers_peak_ = std::max(peers_peak_, usual.if_agreeing);
+void SizeLimit::CompareWithPeers(const Piece& work, const StepSize& usual) {
+  const auto theirs = static_cast<float>(usual.if_noise);
+  record_.set_peers_peak(std::max(record_.peers_peak(), theirs));
+  if (record_.like_peers() >= kProvenAfter) return;
+  const bool is_like = work.size <= kTimesPeers * usual.For(work.steps);
+  record_.set_like_peers(is_like ? record_.like_peers() + 1 : 0);
+  record_.set_met(record_.met() + 1);
+  record_.set_peers_mean(
+      std::lerp(record_.peers_mean(), theirs, 1 / static_cast<float>(record_.met())));
+  if (record_.like_peers() < kProvenAfter) return;
+  record_.clear_met();
+  record_.clear_peers_mean();
 }
 
-void SizeLimit::Recall(double size, double steps, double limit) {
-  const StepSize now = StepSize::Of(size * limit, steps);
-  past_ = {std::max(now.if_agreeing, kFall * past_.if_agreeing),
-           std::max(now.if_noise, kFall * past_.if_noise)};
-  passed_ = kNewFor;
-  limited_steps_ = limit < 1 ? steps : 0;
-}
-
-double SizeLimit::Judge(double size, double steps, const StepSize& usual) {
-  if (size == 0 || usual.if_noise == 0) return 1;
-  const bool is_new = passed_ < kNewFor;
+SizeLimit::Room SizeLimit::RoomFor(const Piece& work, const StepSize& usual,
+                                   const StepSize& usual_past) const {
   // Steps pile up while a suspect is held, and the rest of a burst must not hide among them.
-  const double trusted = was_limited() ? std::min(steps, limited_steps_) : steps;
-  const double peers = usual.For(trusted) * std::sqrt(steps / trusted);
-  const double past = past_.For(trusted) * std::sqrt(steps / trusted);
-  const bool passes =
-      size <= std::max(kTimesExpected * past, (is_new ? kTimesPeers : kTimesExpected) * peers);
+  double trusted =
+      was_limited() ? std::min<double>(work.steps, record_.limited_steps()) : work.steps;
+  const auto room = [&](const StepSize& size) {
+    return size.For(trusted) * std::sqrt(work.steps / trusted);
+  };
+  const StepSize own = past();
+  if (record_.passed() == 0 || own.if_agreeing == 0) return {room(usual)};
+  // Nor may it hide among the many steps of an outage.
+  if (record_.step() > 0 && work.step > kTimesExpected * record_.step()) {
+    trusted = std::min(trusted, std::pow(own.if_noise / own.if_agreeing, 2));
+    return {room(usual), own.For(trusted)};
+  }
+  if (usual_past.if_noise == 0) return {room(usual), room(own)};
+  // Its steps are taken to agree only as far as those of its peers do.
+  const double grown = own.if_noise / usual_past.if_noise * room(usual);
+  return {room(usual), std::min(room(own), std::max(grown, own.if_noise * std::sqrt(work.steps)))};
+}
+
+double SizeLimit::Judge(const Piece& work, const StepSize& usual, const StepSize& usual_past) {
+  const bool is_new = record_.passed() < kNewFor;
+  const Room room = RoomFor(work, usual, usual_past);
+  const bool passes = work.size <= std::max(kTimesExpected * room.past,
+                                            (is_new ? kTimesPeers : kTimesExpected) * room.peers);
   // One piece that passes between limited ones, as with more steps than its peers', shows little.
   const bool sets_past = passes && is_new && !was_limited();
-  passed_ += passes ? 1 : 0;
-  limited_steps_ = passes ? 0 : steps;
-  // It has no past yet. Its peers' first steps would be one that lets it pass once they shrink.
-  if (passed_ == 0) return peers / size;
-
+  // Its peers' first steps would be a past that lets it pass once they shrink.
+  const StepSize earlier = record_.passed() == 0 ? StepSize() : past();
+  record_.set_limited_steps(passes ? 0 : static_cast<float>(work.steps));
+  if (passes) {
+    record_.set_passed(std::min(kYoungFor, record_.passed() + 1));
+    record_.set_step(static_cast<float>(std::max(work.step, kFall * record_.step())));
+  }
+  // Peers that are still warming up don't show yet what size they will have.
+  const bool doubted = record_.met() > 1 && usual.if_noise < kWarmingUp * record_.peers_mean();
   const auto follow = [&](double before, double now, double of_peers) {
     // Work that is far out is no evidence, or the past would stay while the peers shrink.
-    if ((!passes || doubted_) && now > kTimesPeers * of_peers) now = of_peers;
+    if ((!passes || doubted) && now > kTimesPeers * of_peers) now = of_peers;
     if (sets_past) return std::max(now, kFall * before);
     const double risen = std::max(before * (passes ? kRise : kRiseWhileLimited), of_peers);
     const double most = std::max(before, std::min(risen, of_peers * kTimesPeers / kTimesExpected));
     return std::clamp(now, kFall * before, most);
   };
-  const StepSize now = StepSize::Of(size, steps);
-  past_ = {follow(past_.if_agreeing, now.if_agreeing, usual.if_agreeing),
-           follow(past_.if_noise, now.if_noise, usual.if_noise)};
-  return passes ? 1 : std::max(peers, past) / size;
+  const StepSize now = StepSize::Of(work.size, work.steps);
+  SetPast(record_.passed() == 0
+              ? usual
+              : StepSize{follow(earlier.if_agreeing, now.if_agreeing, usual.if_agreeing),
+                         follow(earlier.if_noise, now.if_noise, usual.if_noise)});
+  return passes ? 1 : std::max(room.peers, room.past) / work.size;
+}
+
+double SizeLimit::Uphold(const Piece& work) {
+  const StepSize before = past();
+  const double limit = Judge(work, before, before);
+  if (limit < 1) SetPast(before);
+  return limit;
+}
+
+double SizeLimit::JudgeAlone(const Piece& work, double paused_peak) {
+  const StepSize peak = NoiseOf(paused_peak, work.steps);
+  const bool jumps = work.size > kTimesExpected * past().For(work.steps);
+  if (jumps && paused_peak > 0 && work.size > kTimesExpected * peak.For(work.steps)) {
+    if (record_.passed() == 0) SetPast(peak);
+    return Uphold(work);
+  }
+  const StepSize own = StepSize::Of(work.size, work.steps);
+  // A past that rises with no witness has to be proven again.
+  if (jumps || own.if_noise > kTimesExpected * record_.peers_peak()) record_.clear_like_peers();
+  return Judge(work, own, past());
+}
+
+void SizeLimit::BeginAgain(const Piece& work) {
+  if (record_.peers_peak() > record_.if_noise()) SetPast(NoiseOf(record_.peers_peak(), work.steps));
+}
+
+bool SizeLimit::IsLike(const SizeLimit& other) const {
+  const auto stage = [](const proto::SizeRecord& of) {
+    return std::tuple(of.limited_steps() > 0, of.passed() == 0, of.passed() < kNewFor,
+                      of.passed() < kYoungFor, of.like_peers() < kProvenAfter);
+  };
+  const auto near = [](float one, float two) { return one <= kAlike * two && two <= kAlike * one; };
+  const proto::SizeRecord& theirs = other.record_;
+  return stage(record_) == stage(theirs) && near(record_.if_noise(), theirs.if_noise()) &&
+         near(record_.if_agreeing(), theirs.if_agreeing()) &&
+         near(record_.peers_peak(), theirs.peers_peak()) && near(record_.lead(), theirs.lead());
+}
+
+void SizeLimit::SetPast(const StepSize& past) {
+  record_.set_if_agreeing(static_cast<float>(past.if_agreeing));
+  record_.set_if_noise(static_cast<float>(past.if_noise));
 }
 
 }  // namespace headwater

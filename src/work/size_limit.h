@@ -1,8 +1,9 @@
 // Bounds what one member can do to the model, by the size of its peers' work and of its own before.
 #pragma once
 
-#include <cstdint>
 #include <span>
+
+#include "proto/manifest.pb.h"
 
 namespace headwater {
 
@@ -24,33 +25,60 @@ StepSize UsualSize(std::span<const StepSize> members);
 // What the size of a model's weights is taken to be, at least. It may begin as zeros.
 inline constexpr double kLeastWeights = 0.02;
 
-// One member's.
+// One member's. All that it knows is in its record, from which another process can go on.
 class SizeLimit {
  public:
+  // A piece of work. Its size and steps are positive.
+  struct Piece {
+    double size = 0;
+    double steps = 1;
+    double step = 0;  // The size of one of those steps, if that is known.
+  };
+
+  SizeLimit() = default;
+  // A record with figures that no limit can have counts as empty.
+  explicit SizeLimit(const proto::SizeRecord& record);
+
   // Of two members that differ from the start, either may be wrong. Returns what to Judge this work
   // by: the `usual` size, times the lead that this member had when they met. That is unless their
   // steps are so large beside the `weights` that the smaller is the more likely to be right.
-  StepSize BesideOnePeer(double size, double steps, const StepSize& usual, const SizeLimit& peer,
+  StepSize BesideOnePeer(const Piece& work, const StepSize& usual, const SizeLimit& peer,
                          double weights);
+  void BesideSeveralPeers() { record_.clear_lead(); }
   // Call before Judge if the member has peers. A member that began alone, or passed once by luck,
   // has a past that proves nothing. Its past is proven once it has worked at its peers' size.
-  void CompareWithPeers(double size, double steps, const StepSize& usual);
+  void CompareWithPeers(const Piece& work, const StepSize& usual);
   // What to multiply this work by: 1, unless it is far larger than both its peers' and its own
-  // recent work. Then it is cut to the larger of those. `usual` counts this work too.
-  double Judge(double size, double steps, const StepSize& usual);
-  // Takes earlier work, which another process judged and multiplied by `limit`, as its past.
-  void Recall(double size, double steps, double limit);
+  // recent work. Then it is cut to the larger of those. `usual` counts this work too, and
+  // `usual_past` is of the same members' pasts.
+  double Judge(const Piece& work, const StepSize& usual, const StepSize& usual_past);
+  // In place of Judge, for a member that was limited, while all who could acquit it are away.
+  double Uphold(const Piece& work);
+  // In place of Judge, while no peer works. Only those that pause can limit it, by the largest size
+  // that was ever usual among them, since they may be about to change theirs. Without any, it is 0.
+  double JudgeAlone(const Piece& work, double paused_peak);
+  // It has started again after its peers left, so any size that was once usual is open to it.
+  void BeginAgain(const Piece& work);
+
   // Whether the last work was cut.
-  [[nodiscard]] bool was_limited() const { return limited_steps_ > 0; }
+  [[nodiscard]] bool was_limited() const { return record_.limited_steps() > 0; }
+  [[nodiscard]] StepSize past() const { return {record_.if_agreeing(), record_.if_noise()}; }
+  [[nodiscard]] const proto::SizeRecord& record() const { return record_; }
+  // Whether the two judge so alike that one's record will do for the other.
+  [[nodiscard]] bool IsLike(const SizeLimit& other) const;
 
  private:
-  StepSize past_;
-  double lead_ = 1;
-  std::uint64_t passed_ = 0;
-  std::uint64_t like_peers_ = 0;  // Pieces in a row, until the past is proven.
-  double peers_peak_ = 0;
-  bool doubted_ = false;
-  double limited_steps_ = 0;  // Of the last work, if it was cut.
+  // What the peers' work and its own past would be, in as many steps as this work has.
+  struct Room {
+    double peers = 0;
+    double past = 0;
+  };
+  [[nodiscard]] Room RoomFor(const Piece& work, const StepSize& usual,
+                             const StepSize& usual_past) const;
+  void SetPast(const StepSize& past);
+
+  // Until it has passed, its past is only what it was last cut to.
+  proto::SizeRecord record_;
 };
 
 }  // namespace headwater

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -23,6 +24,7 @@ struct ForeignWork {
   double agreement = -1;
   double step_tokens = 0;  // These two are of their typical site.
   double steps_s = 0;
+  std::optional<double> loss;  // The median of those that report one.
 };
 
 class SwatchPlan {

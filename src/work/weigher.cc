@@ -11,19 +11,37 @@ namespace {
 // time has passed.
 constexpr std::uint64_t kPatience = 2;
 constexpr double kLongestWaitS = 86'400;
-// A member that has stopped keeps its past for this many rounds, which covers a restart.
+// A member that has left keeps its past for this many rounds, and upholds its peers' limits.
 constexpr std::uint64_t kRoundsRemembered = 1000;
 // The first rounds after a failover may lack most members, whose earlier sizes stand in for them.
 constexpr std::uint64_t kRoundsRecalled = 16;
 
 }  // namespace
 
-void Weigher::Recall(const Contribution& work, double limit) {
+void Weigher::Recall(const std::string& member, const SizeLimit& limit) {
+  Member& known = members_[member];
+  known.limit = limit;
+  if (known.working) return;
+  known.unheard = true;
+  known.round = round_;
+}
+
+void Weigher::Recall(const Contribution& work) {
   Member& known = members_[work.member];
   known.stride = work.stride;
   known.size = StepSize::Of(work.size, work.steps);
   known.recalled = true;
-  known.limit.Recall(work.size, work.steps, limit);
+}
+
+void Weigher::StartOver() {
+  Weigher fresh(stays_);
+  for (const auto& [name, member] : members_) fresh.Recall(name, member.limit);
+  *this = std::move(fresh);
+}
+
+SizeLimit Weigher::LimitOf(const std::string& member) const {
+  const auto found = members_.find(member);
+  return found == members_.end() ? SizeLimit() : found->second.limit;
 }
 
 std::vector<Weight> Weigher::Enter(std::span<const Contribution> work, const Expected& expected,
@@ -42,7 +60,7 @@ std::vector<Weight> Weigher::Enter(std::span<const Contribution> work, const Exp
     member.due_by = now + FromSeconds(std::min(kLongestWaitS, kPatience * took_s));
     member.round = round_;
     member.working = true;
-    member.recalled = false;
+    member.recalled = member.unheard = false;
   }
   DropIdle(expected, now);
   const std::size_t working = OfWorking(&Member::unit).size();
@@ -52,35 +70,80 @@ std::vector<Weight> Weigher::Enter(std::span<const Contribution> work, const Exp
     if (working < 3) member->size = {};
   }
   const Say say(Strides(expected), noise_);
-  const std::vector<const Member*> witnesses = Witnesses(expected);
-  std::vector<StepSize> sizes;
-  sizes.reserve(witnesses.size());
-  for (const Member* witness : witnesses) sizes.push_back(witness->size);
-  const StepSize usual = UsualSize(sizes);
+  const Testimony testimony = Hear(expected);
   std::vector<Weight> weights;
   for (const Contribution& one : work) {
     const Stride stride = InCommonUnit(one);
-    Member& member = members_.at(one.member);
-    StepSize measure = usual;
-    const std::size_t peers = witnesses.size() - (member.size.if_noise > 0 ? 1 : 0);
-    if (peers > 0 && one.size > 0) member.limit.CompareWithPeers(one.size, one.steps, usual);
-    if (peers == 1 && one.size > 0) {
-      const Member* peer = witnesses.front() == &member ? witnesses.back() : witnesses.front();
-      measure = member.limit.BesideOnePeer(one.size, one.steps, usual, peer->limit, one.weights);
-    }
-    weights.push_back(
-        {say.Claim(stride), say.Cap(stride), member.limit.Judge(one.size, one.steps, measure)});
+    const double limit = one.size > 0 ? Limit(one, members_.at(one.member), testimony) : 1;
+    weights.push_back({say.Claim(stride), say.Cap(stride), limit});
   }
   return weights;
 }
 
-std::vector<const Weigher::Member*> Weigher::Witnesses(const Expected& expected) const {
-  std::vector<const Member*> witnesses;
+bool Weigher::Stays(const std::string& member, const Expected& expected) const {
+  return expected(member) || (stays_ && stays_(member));
+}
+
+Weigher::Testimony Weigher::Hear(const Expected& expected) const {
+  Testimony heard;
+  std::vector<StepSize> sizes;
+  std::vector<StepSize> pasts;
   for (const auto& [name, member] : members_) {
     const bool is_awaited = member.recalled && round_ < kRoundsRecalled && expected(name);
-    if ((member.working || is_awaited) && member.size.if_noise > 0) witnesses.push_back(&member);
+    const bool is_witness = (member.working || is_awaited) && member.size.if_noise > 0;
+    if (is_witness) {
+      heard.witnesses.push_back(&member);
+      sizes.push_back(member.size);
+      pasts.push_back(member.limit.past());
+    }
+    if (member.limit.was_limited()) continue;
+    if (is_witness) {
+      heard.largest = {std::max(heard.largest.if_agreeing, member.size.if_agreeing),
+                       std::max(heard.largest.if_noise, member.size.if_noise)};
+      continue;
+    }
+    heard.some_are_away = true;
+    const double peak = member.limit.record().peers_peak();
+    if (Stays(name, expected)) {
+      heard.some_pause = true;
+      heard.paused_peak = std::max(heard.paused_peak, peak);
+    } else if (member.unheard && round_ - member.round < kRoundsRecalled) {
+      heard.unheard_peak = std::max(heard.unheard_peak, peak);
+    }
   }
-  return witnesses;
+  heard.usual = UsualSize(sizes);
+  heard.usual_past = UsualSize(pasts);
+  return heard;
+}
+
+double Weigher::Limit(const Contribution& work, Member& member, const Testimony& testimony) {
+  const SizeLimit::Piece piece{work.size, work.steps, work.step};
+  SizeLimit& limit = member.limit;
+  StepSize usual = testimony.usual;
+  // Only work that counts in full can acquit a member, so none is its own witness.
+  if (limit.was_limited() && testimony.largest.if_noise > 0) {
+    usual = {std::min(usual.if_agreeing, testimony.largest.if_agreeing),
+             std::min(usual.if_noise, testimony.largest.if_noise)};
+  } else if (limit.was_limited() && testimony.some_are_away) {
+    if (work.restarted && !testimony.some_pause) limit.BeginAgain(piece);
+    return limit.Uphold(piece);
+  }
+  const std::vector<const Member*>& witnesses = testimony.witnesses;
+  const std::size_t peers = witnesses.size() - (member.size.if_noise > 0 ? 1 : 0);
+  if (peers == 0) {
+    // If it trained on through its judge's restart, its peers are likely to be back soon too.
+    const double peak =
+        std::max(testimony.paused_peak, work.restarted ? 0 : testimony.unheard_peak);
+    return witnesses.empty() && peak == 0 ? 1 : limit.JudgeAlone(piece, peak);
+  }
+  limit.CompareWithPeers(piece, usual);
+  if (peers == 1) {
+    const Member* peer = witnesses.front() == &member ? witnesses.back() : witnesses.front();
+    usual = limit.BesideOnePeer(piece, usual, peer->limit, work.weights);
+  } else {
+    limit.BesideSeveralPeers();
+  }
+  return limit.Judge(piece, usual, testimony.usual_past);
 }
 
 std::vector<Stride> Weigher::Strides(const Expected& expected) const {
@@ -118,8 +181,9 @@ std::optional<Say> Weigher::Close(const Expected& expected, Instant now) {
   DropIdle(expected, now);
   const std::vector<Stride> strides = Strides(expected);
   ++round_;
-  std::erase_if(members_, [this](const auto& entry) {
-    return !entry.second.working && round_ - entry.second.round > kRoundsRemembered;
+  std::erase_if(members_, [&](const auto& entry) {
+    return !entry.second.working && round_ - entry.second.round > kRoundsRemembered &&
+           !Stays(entry.first, expected);
   });
   if (strides.empty()) return std::nullopt;
   const Say say(strides, noise_);

@@ -8,6 +8,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/time.h"
@@ -24,6 +25,8 @@ struct Contribution {
   double size = 0;             // The root mean square of its changes to the parameters.
   Unit unit = Unit::kUnknown;  // Of the stride's tokens.
   double weights = 0;          // The root mean square of the parameters themselves.
+  double step = 0;             // The size of a single step, if that is known.
+  bool restarted = false;      // It is the first work of a site's process.
 };
 
 // The work is multiplied by all three, and by the scale of its round.
@@ -38,9 +41,17 @@ class Weigher {
   // Whether a member that delivered nothing in this round is still expected to.
   using Expected = std::function<bool(const std::string&)>;
 
-  // Before the first round, in order: work that an earlier Weigher had, and its Weight::limit.
-  // Of the stride, only the tokens are known.
-  void Recall(const Contribution& work, double limit);
+  // `stays` tells of a member that isn't expected whether it only pauses. Without it, none does.
+  explicit Weigher(Expected stays = nullptr) : stays_(std::move(stays)) {}
+
+  // Goes on from the limit that an earlier Weigher had for this member.
+  void Recall(const std::string& member, const SizeLimit& limit);
+  // Before the first round: that Weigher's recent work. Of the stride, only the tokens are known.
+  void Recall(const Contribution& work);
+  // Forgets all but the limits, as if it had recalled those.
+  void StartOver();
+  [[nodiscard]] SizeLimit LimitOf(const std::string& member) const;
+
   // Adds work to the open round.
   std::vector<Weight> Enter(std::span<const Contribution> work, const Expected& expected,
                             Instant now);
@@ -66,11 +77,25 @@ class Weigher {
     std::uint64_t round = 0;  // Of its last work.
     bool working = false;
     bool recalled = false;  // It has only a size, a limit and its tokens in a step.
+    bool unheard = false;   // Since its limit was recalled.
     SizeLimit limit;
   };
+  // What the members show of the right size, when some work comes.
+  struct Testimony {
+    std::vector<const Member*> witnesses;  // Those whose sizes count.
+    StepSize usual;
+    StepSize usual_past;
+    // The rest is of the members whose last work counted in full.
+    StepSize largest;  // Of the witnesses.
+    bool some_are_away = false;
+    bool some_pause = false;
+    double paused_peak = 0;  // As in SizeLimit::JudgeAlone.
+    double unheard_peak = 0;
+  };
 
-  // Those whose sizes count.
-  [[nodiscard]] std::vector<const Member*> Witnesses(const Expected& expected) const;
+  [[nodiscard]] bool Stays(const std::string& member, const Expected& expected) const;
+  [[nodiscard]] Testimony Hear(const Expected& expected) const;
+  static double Limit(const Contribution& work, Member& member, const Testimony& testimony);
   // Of all who work now, or did under the last Weigher and have yet to be late.
   [[nodiscard]] std::vector<Stride> Strides(const Expected& expected) const;
   Stride InCommonUnit(const Contribution& work);
@@ -79,6 +104,7 @@ class Weigher {
   template <typename Field>
   [[nodiscard]] std::vector<Field> OfWorking(Field Member::*field) const;
 
+  Expected stays_;
   std::map<std::string, Member> members_;
   // What one of each unit is worth. Units differ only until sites have learnt the run's.
   std::map<Unit, double> worth_;

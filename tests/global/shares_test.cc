@@ -40,7 +40,7 @@ class SharesTest : public testing::Test {
         deltas_, discounts, [](RegionId) { return true; }, now_);
   }
 
-  Sharer sharer_;
+  Sharer sharer_{[](RegionId) { return true; }};
   std::vector<proto::DeltaHeader> deltas_;
   std::uint64_t parent_ = 100;
   Instant now_;
@@ -73,13 +73,13 @@ TEST_F(SharesTest, EachRegionFollowsThePredictionOverAsManyOfItsOwnSteps) {
 
 TEST_F(SharesTest, TheRunCountsNoMoreStepsThanRegionsThatPauseInTurnUnlessTheirSitesLeft) {
   for (const bool have_sites : {true, false}) {
-    sharer_ = Sharer();
+    sharer_ = Sharer([&](RegionId) { return have_sites; });
     double steps = 0;
     for (int version = 0; version < 100; ++version) {
       std::vector deltas{Header(0, 400, 4), Header(1, 400, 4)};
       if (version >= 25 && version < 75) deltas.erase(deltas.begin() + version / 50);
       const std::vector<float> shares = Cut(deltas);
-      sharer_.CountSteps(deltas_, shares, [&](RegionId) { return have_sites; });
+      sharer_.CountSteps(deltas_, shares);
       steps += NewStepsIn(deltas_, shares);
     }
     EXPECT_NEAR(steps, have_sites ? 300 : 400, 10);

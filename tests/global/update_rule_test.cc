@@ -37,14 +37,20 @@ RunSoFar Aligned(double steps, float alignment = 0.1F) {
   return run;
 }
 
+// Only the default rule may add a carry.
+bool IsAsWanted(const ClusterConfig& config, proto::OuterRule rule,
+                const proto::OuterRule& wanted) {
+  if (config.whitens()) rule.set_carry(wanted.carry());
+  return rule.SerializeAsString() == wanted.SerializeAsString();
+}
+
 // Of a version of two steps after the `last` one, or none if that is the rule that is set.
 std::optional<proto::OuterRule> ChangeOfRule(const ClusterConfig& config,
                                              const proto::OuterRule& last,
                                              std::size_t regions = 1) {
   const proto::OuterRule wanted = OuterRuleFor(config, EqualShares(regions), 2, Aligned(kOld));
-  proto::OuterRule rule = RuleAfter(config, last, wanted);
-  if (rule.SerializeAsString() == wanted.SerializeAsString()) return std::nullopt;
-  return rule;
+  const proto::OuterRule rule = RuleAfter(config, last, wanted);
+  return IsAsWanted(config, rule, wanted) ? std::nullopt : std::optional(rule);
 }
 
 // What is left of an error of 1, in a direction where a period of training removes the share
@@ -116,16 +122,15 @@ TEST(OuterRuleTest, OnceTheSitesStandStillSoDoesThePrediction) {
   }
 }
 
-TEST(OuterRuleTest, ClosesOnThePredictionOnlyIfTheRunIsShortForItsSchedule) {
-  const proto::OuterRule last = OuterRuleFor({}, EqualShares(8), 8, Aligned(kOld));
-  EXPECT_EQ(ClosingRule({}, last, {100, DriftAt(1)}).carry(), last.look_ahead());
-  EXPECT_EQ(ClosingRule({}, last, {600, DriftAt(0.3F)}).carry(), last.look_ahead());
-  for (const proto::OuterRule& rule :
-       {ClosingRule({}, last, {600, DriftAt(1)}), ClosingRule({}, last, {kOld, DriftAt(0.3F)}),
-        ClosingRule({.outer_momentum = 0.9F}, last, {100})}) {
-    EXPECT_TRUE(rule.closing());
-    EXPECT_EQ(rule.carry(), 0);
-    EXPECT_EQ(rule.momentum(), last.momentum());
+TEST(OuterRuleTest, ClosesOnThePredictionHoweverLongTheRunIs) {
+  for (const ClusterConfig& config : {ClusterConfig{}, {.outer_momentum = 0.9F}}) {
+    for (const double steps : {100.0, 600.0, kOld}) {
+      const proto::OuterRule last = OuterRuleFor(config, EqualShares(8), 8, Aligned(steps));
+      const proto::OuterRule rule = ClosingRule(last);
+      EXPECT_TRUE(rule.closing());
+      EXPECT_NEAR(rule.carry() + rule.rate() * std::pow(rule.momentum(), 2), last.look_ahead(),
+                  1e-6);
+    }
   }
 }
 
@@ -208,13 +213,13 @@ TEST(OuterRuleTest, ARuleThatStaysIsNoChangeWhateverItsVersionsHold) {
       for (const std::size_t regions : {1, 3, 8}) {
         for (const RunSoFar& run : {Aligned(0), Aligned(kOld), RunSoFar{kOld, DriftAt(0)}}) {
           rules.push_back(OuterRuleFor(config, EqualShares(regions), steps, run));
-          rules.push_back(ClosingRule(config, rules.back(), run));
+          rules.push_back(ClosingRule(rules.back()));
         }
       }
     }
     for (const proto::OuterRule& last : rules) {
       for (const proto::OuterRule& wanted : rules) {
-        ASSERT_EQ(RuleAfter(config, last, wanted).SerializeAsString(), wanted.SerializeAsString());
+        ASSERT_TRUE(IsAsWanted(config, RuleAfter(config, last, wanted), wanted));
       }
     }
   }
@@ -223,7 +228,7 @@ TEST(OuterRuleTest, ARuleThatStaysIsNoChangeWhateverItsVersionsHold) {
 TEST(OuterRuleTest, ClosingKeepsTheMomentumThatIsStillBeingPaidOut) {
   const proto::OuterRule last =
       OuterRuleFor({.outer_rate = 0.1F, .outer_momentum = 0.9F}, EqualShares(8), 2, Aligned(kOld));
-  EXPECT_EQ(ClosingRule({}, last, {100, DriftAt(1)}).momentum(), last.momentum());
+  EXPECT_EQ(ClosingRule(last).momentum(), last.momentum());
 }
 
 TEST(OuterRuleTest, KeepsTheConstantsThatTheUserChose) {

@@ -144,6 +144,16 @@ TEST_F(Weighing, ALimitOutlastsAFailover) {
   EXPECT_THAT(SharesOf(Usual()), testing::Each(kThird));
 }
 
+TEST_F(Weighing, ANewLeaderKnowsThatARegionsPastWasProven) {
+  for (int version = 0; version < 100; ++version) {
+    if (version == 40) Elect();
+    Seal(0, 0.02F);
+    Seal(1, 0.02F);
+    Seal(2);
+    ASSERT_THAT(SharesOf(Next()), testing::Each(kThird)) << version;
+  }
+}
+
 TEST_F(Weighing, ANewLeaderLeavesRoomForRegionsThatWorkAndHaveYetToDeliver) {
   Elect();
   Seal(1);
@@ -175,7 +185,7 @@ TEST_F(Weighing, AnOutageEndsInTheMeanOfTheRegionsModelsAndLeavesNoMomentum) {
   EXPECT_EQ(agenda_.cuts(0).bits(), 8);
 
   const proto::Manifest after = Usual();
-  EXPECT_EQ(after.rule().carry(), 0);
+  EXPECT_EQ(after.rule().carry() + after.rule().look_ahead(), 0);
   EXPECT_NEAR(after.drift().version_steps(), 4, 1e-3);
   EXPECT_LT(after.drift().peak(), 1.1 * before.drift().peak());
 }

@@ -1,4 +1,4 @@
-"""Hubs of two stripes find broken sites by themselves. No site reports a loss."""
+"""Hubs of two stripes find broken sites by themselves."""
 
 import headwater
 import numpy as np
@@ -12,11 +12,12 @@ SIGNAL = np.random.default_rng(0).standard_normal(VALUES, np.float32)
 
 
 class Member:
-    """Its steps are noise, and `sign` times what all have in common."""
+    """Its steps are noise, and `sign` times what all have in common. A wrong sign drives its loss
+    up for as long as its work counts."""
 
     def __init__(self, hubs, region, number):
         self.name, self.sign, self.dice = f"site-{number}", 1, np.random.default_rng(number + 1)
-        self.weights = np.ones(VALUES, np.float32)
+        self.weights, self.loss = np.ones(VALUES, np.float32), 2.0
         self.site = headwater.ArraySite(
             {"w": self.weights},
             name=self.name,
@@ -27,6 +28,9 @@ class Member:
     def step(self):
         noise = self.dice.standard_normal(VALUES, np.float32)
         self.weights += 1e-4 * (self.sign * SIGNAL + noise)
+        refused = any(each.refusal for each in list(self.site.receipts)[-1:])
+        self.loss = min(1e20, 1.05 * self.loss) if self.sign < 0 and not refused else 2.0
+        self.site.report_loss(self.loss)
         self.site.step(100)
 
     def newest(self):
@@ -73,6 +77,11 @@ class Run(SharingHubs):
             )
         )
 
+    def turn_to_noise(self, member):
+        old = member.newest()
+        self.step_until(lambda: member.newest() > old + 50)
+        member.sign = 0
+
     def until_listed(self, member, state):
         def listed():
             return {row["site"]: row["quarantine"] for row in objects("members", self.folder)}
@@ -91,7 +100,7 @@ def test_a_site_of_noise_stays_out_through_a_crash_until_it_is_mended_or_trusted
     regions = ["north"] * 3
     with Run(tmp_path / "run", LocalRun.QUICK, regions) as run:
         odd = run.join(regions)
-        odd.sign = 0
+        run.turn_to_noise(odd)
         run.until(odd, "only noise")
         run.until_listed(odd, "broken")
         assert f"{odd.name} is quarantined" in output("status", run.folder)
@@ -102,7 +111,7 @@ def test_a_site_of_noise_stays_out_through_a_crash_until_it_is_mended_or_trusted
         run.until(odd, "applied")
         run.until_listed(odd, "none")
 
-        odd.sign = 0
+        run.turn_to_noise(odd)
         run.until(odd, "only noise")
         release = ("release", run.folder, "--region=north", f"--site={odd.name}")
         assert "is trusted" in output(*release, "--trust")

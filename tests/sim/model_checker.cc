@@ -53,10 +53,13 @@ void CheckShare(const proto::Judgement& judgement, const ClosedDelta& work,
 }
 
 // Only the end of a run or of an outage may pay out the momentum, as far as regions looked ahead.
+// Any other carry only makes up for a change of the look-ahead.
 void CheckCarry(const proto::OuterRule& rule, const proto::OuterRule& last) {
-  if (rule.carry() == 0 && rule.outage() == 0) return;
-  World::Require(rule.closing() || rule.outage() > 0,
-                 "a version that ends neither the run nor an outage has a carry");
+  if (rule.carry() == 0 && rule.outage() == 0 && rule.hold() == 0) return;
+  if (!rule.closing() && rule.outage() == 0) {
+    return World::Require(rule.carry() == last.look_ahead() - rule.look_ahead(),
+                          "a change of the rule's constants moves the prediction");
+  }
   World::Require(rule.carry() == last.look_ahead() && rule.momentum() == 0 && rule.rate() <= 1,
                  "the end of a run or an outage adds more than regions had trained from");
 }

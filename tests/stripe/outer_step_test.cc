@@ -34,7 +34,7 @@ TEST(OuterStep, AClosingStepIsNotPaidOutAgainWhenTheRunGoesOn) {
   Floats momentum(kBlockValues, 4);
   proto::OuterRule last = RuleOf(0.1F, 0.9F);
   last.set_look_ahead(0.5F);
-  ApplyStep(Floats(kBlockValues, 8), Made(1, ClosingRule({}, last, {})), momentum, weights);
+  ApplyStep(Floats(kBlockValues, 8), Made(1, ClosingRule(last)), momentum, weights);
   ASSERT_THAT(weights, Each(1 + 0.5F * 4 + 8));
   for (std::uint64_t version = 2; version < 50; ++version) {
     ApplyStep(Floats(kBlockValues), Made(version, last), momentum, weights);

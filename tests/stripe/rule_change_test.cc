@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cmath>
+#include <random>
 #include <vector>
 
 #include "global/leader/update_rule.h"
@@ -27,12 +28,17 @@ class Walk {
     deltas[0].set_length(100);
     Apply(RuleAfter(config, last_, OutageRule(last_, deltas)), 5);
   }
-  void Close(const ClusterConfig& config) { Apply(ClosingRule(config, last_, {100}), 1); }
+  void Close() { Apply(ClosingRule(last_), 1); }
+  // Under the default rule.
+  void Work(std::span<const float> shares, double steps, const RunSoFar& run, float step) {
+    Apply(RuleAfter({}, last_, OuterRuleFor({}, shares, steps, run)), step);
+  }
+  [[nodiscard]] double surplus() const { return weights_[0] - applied_; }
 
   // What G has beyond the sum of the steps, once M has faded.
   [[nodiscard]] double Surplus(const ClusterConfig& config) {
     Work(config, 600, 0);
-    return weights_[0] - applied_;
+    return surplus();
   }
 
  private:
@@ -71,7 +77,7 @@ Walk WalkThrough(const ClusterConfig& from, const ClusterConfig& to, Event event
   walk.Work(to, after, 1);
   // Only the default rule knows outages.
   if (event == Event::kOutage && to.whitens()) walk.EndOutage(to);
-  if (event == Event::kClosing) walk.Close(to);
+  if (event == Event::kClosing) walk.Close();
   // To a version of the old rule, which the new one then meets again.
   if (event == Event::kRestore) (walk = {}).Work(from, 10, 1);
   // To a hub that still has the old file.
@@ -93,6 +99,32 @@ TEST(RuleChange, GEndsWithWhatWasAppliedWhateverHappensMeanwhile) {
             << static_cast<int>(event) << " after " << after;
       }
     }
+  }
+}
+
+TEST(RuleChange, AClosingVersionHoldsEachStepOfOneRegionOnceAndOfSeveralAtLeastOnce) {
+  for (unsigned seed = 0; seed < 300; ++seed) {
+    std::mt19937 dice(seed);
+    const auto upto = [&](float most) { return most * static_cast<float>(dice() % 1000) / 1000; };
+    const std::size_t most_regions = seed % 2 == 0 ? 1 : 8;
+    const unsigned marked = dice() % 60;
+    Walk walk;
+    RunSoFar run{upto(2000)};
+    for (unsigned version = 0; version < 60; ++version) {
+      const std::size_t regions = 1 + dice() % most_regions;
+      run.drift.set_version_steps(std::exp(upto(4)));
+      run.drift.set_alignment(upto(0.4F) - 0.2F);
+      run.drift.set_lasting(1);
+      run.drift.set_recent(upto(2));
+      walk.Work(std::vector(regions, 1 / static_cast<float>(regions)), std::exp(upto(5)), run,
+                version == marked ? 1 : 0);
+      run.steps += run.drift.version_steps();
+      if (dice() % 40 == 0) walk.EndOutage({});
+      if (dice() % 40 == 0) walk.Close();
+    }
+    walk.Close();
+    ASSERT_GT(walk.surplus(), -1e-3) << seed;
+    ASSERT_LT(walk.surplus(), most_regions == 1 ? 1e-3 : 4) << seed;
   }
 }
 

@@ -1,9 +1,10 @@
-// The properties of the default rule that docs/concepts.md states.
+// The properties of the default rule that docs/concepts.md states, and its open limits.
 #include <gtest/gtest.h>
 
 #include <cmath>
 #include <functional>
 
+#include "main/known_bug.h"
 #include "numeric/kernels.h"
 #include "study/update_rule.h"
 
@@ -39,8 +40,8 @@ float HeldOfTheLastSteps(int steps) {
 
 TEST(Limits, TheExportOfAShortRunHoldsItsLastSteps) { EXPECT_GT(HeldOfTheLastSteps(150), 0.9); }
 
-TEST(Limits, TheExportOfALongRunHoldsATenthOfItsLastSteps) {
-  EXPECT_NEAR(HeldOfTheLastSteps(1300), 0.1, 0.05);
+TEST(Limits, TheExportOfALongRunHoldsItsLastSteps) {
+  EXPECT_NEAR(HeldOfTheLastSteps(1300), 1, 0.001);
 }
 
 // With no noise. One site alone leaves under 1e-5.
@@ -63,13 +64,19 @@ TEST(Limits, AFewLongVersionsOnIdleLinksReachTheBottomOfABowl) {
   EXPECT_LT(ErrorLeftInABowl({.bits = 8, .version_steps = 200, .delay_steps = 3}), 0.005);
 }
 
+TEST(Limits, KnownBugLongVersionsReachTheBottomOfABowl) {
+  const float left = ErrorLeftInABowl({.version_steps = 200, .delay_steps = 202.7});
+  KnownBug([&] { EXPECT_LT(left, 0.005); });
+}
+
 // Data-parallel Adam moves both as far.
-TEST(Limits, AValueThatOneOfFourRegionsTrainsMovesAQuarterAsFar) {
+TEST(Limits, KnownBugAValueThatOneRegionTrainsMovesLikeOneThatAllTrain) {
   const auto change = [](std::size_t region, int, std::size_t at, float) {
     return at > 0 || region == 0 ? 1.0F : 0;
   };
   const Floats weights = Export({.bits = 32}, 4, 400, change);
   EXPECT_NEAR(weights[0] / weights[1], 0.25, 0.01);
+  KnownBug([&] { EXPECT_GT(weights[0], 0.5 * weights[1]); });
 }
 
 // One region's data pulls to 0. The other's pulls to 1, in three times as many steps.
@@ -82,8 +89,10 @@ float SayOfTheFasterRegion(double version_steps) {
 }
 
 // Its tokens would give it 0.75.
-TEST(Limits, AFasterRegionLosesUpToATenthOfItsSayInLongVersions) {
-  EXPECT_NEAR(SayOfTheFasterRegion(48), 0.69, 0.015);
+TEST(Limits, KnownBugAFasterRegionHasItsSayInLongVersions) {
+  const float say = SayOfTheFasterRegion(48);
+  EXPECT_GT(say, 0.675);
+  KnownBug([&] { EXPECT_NEAR(say, 0.75, 0.01); });
 }
 
 }  // namespace

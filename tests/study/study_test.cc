@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "main/known_bug.h"
 #include "numeric/samples.h"
 #include "study/update_rule.h"
 
@@ -103,9 +104,9 @@ TEST(UpdateRuleTest, SitesWithMomentumSettleAtAnyPeriodAndDelayButRingWithoutThe
 }
 
 // One site alone bears 3.8.
-TEST(UpdateRuleTest, SitesWithMomentumBearAQuarterOfTheRateThatOneBearsButNotAllOfIt) {
+TEST(UpdateRuleTest, KnownBugSitesWithMomentumSettleAtTheRateThatOneBears) {
   EXPECT_LT(ErrorLeftWithMomentum({.bits = 32}, 0.95F), 0.01);
-  EXPECT_GT(ErrorLeftWithMomentum({.bits = 32}, 3), 1);
+  KnownBug([] { EXPECT_LT(ErrorLeftWithMomentum({.bits = 32}, 3), 0.01); });
 }
 
 // Each pair of values wanders along a flat valley, and is pulled back from its sides, at a rate
@@ -141,6 +142,10 @@ double LossInAValley(BeatKind beat, int idle_steps) {
 
 TEST(UpdateRuleTest, StepsAtARateOfZeroLeaveLessLossThanFewBitsHadBeforeThem) {
   EXPECT_LT(LossInAValley(BeatKind::kAdaptive, 900), LossInAValley(BeatKind::kFastest, 0));
+}
+
+TEST(UpdateRuleTest, StepsAtARateOfZeroKeepTheLossAtTheFastestBeat) {
+  EXPECT_LT(LossInAValley(BeatKind::kFastest, 900), 1.2 * LossInAValley(BeatKind::kFastest, 0));
 }
 
 TEST(StudyTest, LearnsAndDoesNotDependOnTheThreads) {

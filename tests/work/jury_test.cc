@@ -33,6 +33,9 @@ class Trial {
     double steps = 2;       // In an update,
     int rounds = 1;         // which takes so long.
     float least = 0;        // Smaller values are rounded to zero.
+    std::optional<double> loss = 2;
+    double climb = 0;  // Of the loss, in each update.
+    float grain = 0;   // The size of the noise that a patch has along one direction of its own.
   };
 
   explicit Trial(std::size_t count) : sites(count), momenta_(count, Swatch(kValues)) {}
@@ -44,11 +47,13 @@ class Trial {
         if (round_ % sites[site].rounds == 0) Update(site);
       }
       if (others_agree && step % 4 == 0) {
-        ForeignWork work{.swatch = Noise(), .agreement = *others_agree, .steps_s = others_steps_s};
+        ForeignWork work{
+            .swatch = Noise(), .agreement = *others_agree, .steps_s = others_steps_s, .loss = 2};
         for (std::size_t at = 0; at < kValues; ++at) work.swatch[at] += 0.5F * common_[at];
         jury.Hear(work);
       }
       const auto standing = [this](const std::string& site) {
+        if (site == aside) return Jury::Standing::kAside;
         return broken.contains(site) ? Jury::Standing::kBroken : Jury::Standing::kCounts;
       };
       for (const auto& [site, fault] : jury.Review(standing)) {
@@ -61,9 +66,9 @@ class Trial {
   std::vector<Site> sites;
   std::optional<double> others_agree;  // Empty if the run has one region.
   double others_steps_s = 2;           // A round takes a second.
-  bool are_new = true;
   Jury jury;
   std::map<std::string, Fault> broken;
+  std::string aside;
   int findings = 0;
 
  private:
@@ -75,16 +80,18 @@ class Trial {
   }
 
   void Update(std::size_t number) {
-    const Site& site = sites[number];
+    Site& site = sites[number];
+    if (site.loss) *site.loss += site.climb;
     const Swatch noise = Noise();
     for (std::size_t at = site.moves.first; at < site.moves.end(); ++at) {
       float& momentum = momenta_[number][at];
       momentum = site.momentum * momentum + 0.7F * site.noise * noise[at] +
-                 site.common * common_[at] + site.own * other_[at] + site.offset;
+                 site.common * common_[at] + site.own * other_[at] + site.offset +
+                 site.grain * noise[at - at % kPatchValues] * other_[kValues - 1 - at];
       if (std::abs(momentum) < site.least) momentum = 0;
     }
     jury.Hear(std::to_string(number), momenta_[number], site.steps, site.steps * site.tokens,
-              site.steps / site.rounds, are_new);
+              site.steps / site.rounds, site.loss);
   }
 
   int round_ = 0;
@@ -97,7 +104,7 @@ class Trial {
 TEST(Jury, ABrokenSiteIsFoundStaysOutAndComesBackOnceMended) {
   for (const std::size_t count : {3, 14}) {
     for (const auto& [common, fault] : {std::pair(-0.3F, Fault::kOpposite), {0, Fault::kNoise}}) {
-      for (const int sound_steps : {0, 60}) {
+      for (const int sound_steps : {40, 160}) {
         Trial trial(count);
         trial.Run(sound_steps);
         trial.sites[1].common = common;
@@ -113,18 +120,16 @@ TEST(Jury, ABrokenSiteIsFoundStaysOutAndComesBackOnceMended) {
   }
 }
 
-TEST(Jury, AWholeRegionIsFoundOnlyIfTheOtherRegionsAgree) {
-  for (const float common : {-0.15F, 0.0F}) {
-    for (const double others_agree : {0.25, -0.25}) {
-      for (const std::size_t count : {1, 3}) {
-        Trial trial(count);
-        trial.others_agree = others_agree;
-        trial.Run(40);
-        for (Trial::Site& site : trial.sites) site.common = common;
-        trial.Run(160);
-        EXPECT_EQ(trial.broken.size(), others_agree > 0 ? count : 0) << common;
-        EXPECT_EQ(trial.findings, trial.broken.size());
-      }
+TEST(Jury, ARegionOfNoiseIsFoundOnlyIfTheOtherRegionsAgree) {
+  for (const double others_agree : {0.25, -0.25}) {
+    for (const std::size_t count : {1, 3}) {
+      Trial trial(count);
+      trial.others_agree = others_agree;
+      trial.Run(40);
+      for (Trial::Site& site : trial.sites) site.common = 0;
+      trial.Run(160);
+      EXPECT_EQ(trial.broken.size(), others_agree > 0 ? count : 0);
+      EXPECT_EQ(trial.findings, trial.broken.size());
     }
   }
 }
@@ -132,10 +137,63 @@ TEST(Jury, AWholeRegionIsFoundOnlyIfTheOtherRegionsAgree) {
 TEST(Jury, TheOtherRegionsSaveASoundSiteAmongBrokenNeighbours) {
   Trial trial(3);
   trial.others_agree = 0.3;
-  trial.sites = {{.common = 0.5F}, {.common = -0.5F}, {.common = -0.5F}};
-  trial.Run(100);
+  trial.Run(40);
+  trial.sites[1] = trial.sites[2] = {.common = -0.5F};
+  trial.sites[0].common = 0.5F;
+  trial.Run(60);
+  trial.sites[1].climb = trial.sites[2].climb = 0.5;
+  trial.Run(30);
   EXPECT_THAT(trial.broken, ElementsAre(Pair("1", Fault::kOpposite), Pair("2", Fault::kOpposite)));
   EXPECT_EQ(trial.findings, 2);
+}
+
+// Each site's data may be the common one, another, one that the model knows, or one that the peers
+// undo. It may change at any time, and the loss then jumps.
+TEST(Jury, NoMixOfSoundDataIsRefused) {
+  const std::vector<Trial::Site> kinds{{.loss = 2},
+                                       {.common = 0.5F, .loss = 9},
+                                       {.common = 0, .own = 0.3F, .loss = 6},
+                                       {.common = 0, .loss = 1.2},
+                                       {.common = -0.5F, .own = 0.2F, .loss = 3}};
+  for (unsigned seed = 0; seed < 24; ++seed) {
+    std::mt19937 dice(seed);
+    Trial trial(1 + seed % 4);
+    if (seed % 3 != 0) trial.others_agree = 0.1 * static_cast<double>(1 + dice() % 5);
+    for (int phase = 0; phase < 5; ++phase) {
+      const Trial::Site& of_peers = kinds[dice() % 2];
+      std::ranges::fill(trial.sites, of_peers);
+      trial.sites[0] = kinds[dice() % kinds.size()];
+      for (Trial::Site& site : trial.sites) {
+        site.grain = 0.7F;
+        if (seed % 5 == 0) site.loss.reset();
+      }
+      if (dice() % 4 == 0) trial.jury = Jury();
+      trial.Run(20 + static_cast<int>(dice() % 80));
+    }
+    ASSERT_EQ(trial.findings, 0) << seed;
+  }
+}
+
+TEST(Jury, NoiseIsFoundByTheGrainThatItHasLost) {
+  Trial trial(3);
+  trial.sites[0] = {.common = 0.1F, .grain = 1};
+  trial.Run(160);
+  trial.sites[0] = {.common = 0};
+  trial.Run(80);
+  EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kNoise)));
+}
+
+TEST(Jury, NoiseIsFoundAgainAfterAnOperatorsLongQuarantine) {
+  Trial trial(3);
+  trial.Run(40);
+  trial.sites[0].common = 0;
+  trial.Run(60);
+  ASSERT_EQ(trial.broken.erase("0"), 1U);
+  trial.aside = "0";
+  trial.Run(600);
+  trial.aside.clear();
+  trial.Run(60);
+  EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kNoise)));
 }
 
 TEST(Jury, SoundSitesThatHardlyAgreeKeepTheirShare) {
@@ -187,6 +245,7 @@ TEST(Jury, ASlowBrokenSiteIsFoundAndReleasedInAsManyOfItsOwnSteps) {
   for (const auto& [common, fault] : {std::pair(-0.3F, Fault::kOpposite), {0, Fault::kNoise}}) {
     Trial trial(3);
     trial.sites[0].rounds = 4;
+    trial.Run(4 * 40);
     trial.sites[0].common = common;
     trial.Run(4 * 60);
     EXPECT_THAT(trial.broken, ElementsAre(Pair("0", fault)));
@@ -199,6 +258,7 @@ TEST(Jury, ASlowBrokenSiteIsFoundAndReleasedInAsManyOfItsOwnSteps) {
 TEST(Jury, SitesThatLeftInTheMiddleOfAStintDoNotEndTheReviews) {
   Trial trial(3);
   trial.others_agree = 0.25;
+  trial.Run(40);
   trial.sites[0].common = 0;
   trial.Run(62);
   ASSERT_EQ(trial.broken.size(), 1U);
@@ -232,7 +292,6 @@ TEST(Jury, ATugThatBuildsUpAsTheJobConvergesIsNoFault) {
     trial.Run(8);
   }
   trial.jury = Jury();  // The hub restarts.
-  trial.are_new = false;
   trial.Run(40);
   EXPECT_LT(trial.jury.EvidenceOn("0")->agreement().value().own, -0.8);
   EXPECT_EQ(trial.findings, 0);
@@ -240,6 +299,7 @@ TEST(Jury, ATugThatBuildsUpAsTheJobConvergesIsNoFault) {
 
 TEST(Jury, ASiteThatComesBackWithOtherDataIsReleased) {
   Trial trial(3);
+  trial.Run(40);
   trial.sites[0].common = 0;
   trial.Run(60);
   ASSERT_EQ(trial.broken.size(), 1U);
@@ -258,25 +318,29 @@ TEST(Jury, AWeakDirectionOfItsOwnIsNotNoise) {
       trial.sites[0] = {.common = 0, .own = own, .momentum = momentum};
       trial.Run(160);
       EXPECT_EQ(trial.findings, 0) << count << " " << momentum;
-      trial.sites[0].own = 0;
       trial.jury = Jury();
+      trial.sites[0] = {};
+      trial.Run(60);
+      trial.sites[0] = {.common = 0, .momentum = momentum};
       trial.Run(60);
       EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kNoise)));
     }
   }
 }
 
-// Noise has one in a run's first steps.
-TEST(Jury, AWeakDirectionIsNoExcuseBesidePeersThatAgreeStrongly) {
+// A sound site sends the same if its inputs are white, and the model already fits its data.
+TEST(Jury, KnownBugNoiseFromTheFirstStepIsFound) {
   Trial trial(3);
-  trial.sites = {{.common = 0, .own = 0.1F}, {.common = 0.3F}, {.common = 0.3F}};
-  trial.Run(60);
-  EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kNoise)));
+  trial.sites[0].common = 0;
+  trial.Run(100);
+  EXPECT_TRUE(trial.jury.EvidenceOn("0")->is_low());
+  KnownBug([&] { EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kNoise))); });
 }
 
 TEST(Jury, NoiseIsFoundInLongUpdatesThoughItHasATraceOfADirection) {
   Trial trial(3);
   for (Trial::Site& site : trial.sites) site = {.common = 0.5F, .momentum = 0, .steps = 64};
+  trial.Run(12);
   trial.sites[0].common = 0;
   trial.sites[0].own = 0.12F;
   trial.Run(12);
@@ -285,6 +349,7 @@ TEST(Jury, NoiseIsFoundInLongUpdatesThoughItHasATraceOfADirection) {
 
 TEST(Jury, NoiseThatLeavesManyValuesUnmovedIsNotReleased) {
   Trial trial(3);
+  trial.Run(40);
   trial.sites[0] = {.common = 0, .momentum = 0};
   trial.Run(60);
   trial.sites[0].least = 0.8F;
@@ -293,34 +358,54 @@ TEST(Jury, NoiseThatLeavesManyValuesUnmovedIsNotReleased) {
   EXPECT_EQ(trial.findings, 1);
 }
 
-// In a GPT, its cosine with what the neighbours have in common is often only about -0.6.
-TEST(Jury, KnownBugAFlippedSiteThatRunsOffAtOnceIsFound) {
+// As measured in transformers: it holds a course of its own, and its loss rises by a tenth a step.
+constexpr Trial::Site kRunsOff{.common = -0.2F, .own = 1, .climb = 0.5};
+
+TEST(Jury, AFlippedSiteThatRunsOffAtOnceIsFound) {
   Trial trial(3);
   trial.Run(40);
-  trial.sites[0] = {.common = -0.8F, .own = 1};
-  trial.Run(160);
+  trial.sites[0] = {.common = -0.8F, .own = 1, .climb = 0.3};
+  trial.Run(28);
+  EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kOpposite)));
+}
+
+TEST(Jury, AFlippedRegionThatRunsOffStaysOutOnlyIfThatLowersItsLoss) {
+  for (const std::size_t count : {1, 3}) {
+    for (const bool lowers : {true, false}) {
+      Trial trial(count);
+      trial.others_agree = 0.15;
+      trial.Run(40);
+      std::ranges::fill(trial.sites, kRunsOff);
+      trial.Run(24);
+      ASSERT_EQ(trial.broken.size(), count);
+      for (Trial::Site& site : trial.sites)
+        site = {.common = -0.02F, .own = 1, .loss = lowers ? 4.2 : site.loss};
+      trial.Run(160);
+      EXPECT_EQ(trial.findings, (lowers ? 1 : 2) * count);
+    }
+  }
+}
+
+TEST(Jury, ALossThatClimbsIsNoFaultIfAllHaveItOrNobodyOpposesTheSite) {
+  for (const bool all : {true, false}) {
+    Trial trial(3);
+    trial.Run(40);
+    trial.sites[0] = kRunsOff;
+    if (!all) trial.sites[0].common = 0;
+    trial.sites[1].climb = trial.sites[2].climb = all ? 0.3 : 0;
+    trial.Run(100);
+    EXPECT_EQ(trial.findings, 0) << all;
+  }
+}
+
+// A sound site sends the same if it turns to data that its peers have been undoing.
+TEST(Jury, KnownBugAFlippedSiteThatReportsNoLossIsFound) {
+  Trial trial(3);
+  trial.Run(40);
+  trial.sites[0] = {.common = -0.3F, .loss = std::nullopt};
+  trial.Run(100);
+  EXPECT_TRUE(trial.jury.EvidenceOn("0")->is_low());
   KnownBug([&] { EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kOpposite))); });
-}
-
-// As measured in a GPT: it agrees by 0.95 with its own past, and by -0.04 with the other regions.
-TEST(Jury, KnownBugAFlippedRegionThatRunsOffAtOnceIsFound) {
-  Trial trial(1);
-  trial.others_agree = 0.15;
-  trial.Run(40);
-  trial.sites[0] = {.common = -0.1F, .own = 1};
-  trial.Run(160);
-  KnownBug([&] { EXPECT_EQ(trial.broken.size(), 1U); });
-}
-
-TEST(Jury, KnownBugAFlippedRegionThatRunsOffInQuarantineStaysThere) {
-  Trial trial(1);
-  trial.others_agree = 0.15;
-  trial.sites[0].common = -0.15F;
-  trial.Run(40);
-  ASSERT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kOpposite)));
-  trial.sites[0] = {.common = -0.02F, .own = 1};
-  trial.Run(160);
-  KnownBug([&] { EXPECT_EQ(trial.findings, 1); });
 }
 
 TEST(Swatch, PatchesLieInBlocksOfTheirOwnWithinTheParameters) {

@@ -5,7 +5,9 @@
 
 #include <cmath>
 #include <numeric>
+#include <random>
 
+#include "main/known_bug.h"
 #include "work/lateness.h"
 
 namespace headwater {
@@ -273,6 +275,178 @@ TEST(SizeLimit, OnlyAThirdMemberShowsThatALateOneIsSoundAndItsPeerHasTooLowARate
   std::vector three{late, too_low, Trainer{.size = late.size}};
   Train(three);
   EXPECT_EQ(three.front().limited, 0);
+}
+
+// Members whose sizes vary by chance around their `rates`. One with a rate of 0 delivers nothing.
+class Members {
+ public:
+  explicit Members(std::size_t count, unsigned seed = 1) : rates(count, 1), dice_(seed) {}
+
+  // The limit of each, for so many steps of noise.
+  std::vector<double> Round(double steps = 2) {
+    now_ += FromSeconds(steps);
+    std::vector<Contribution> work;
+    for (std::size_t at = 0; at < rates.size(); ++at) {
+      const double step = 1e-5 * rates[at] * (0.9 + 0x1p-32 * 0.2 * static_cast<double>(dice_()));
+      if (step == 0) continue;
+      work.push_back({.member = std::to_string(at),
+                      .steps = steps,
+                      .size = step * std::sqrt(steps),
+                      .step = are_regions ? step : 0,
+                      .restarted = std::exchange(restarted, false)});
+    }
+    const auto expected = [this](const std::string& name) {
+      return only_pause || rates.at(std::stoul(name)) > 0;
+    };
+    const std::vector<Weight> weights = weigher_.Enter(work, expected, now_);
+    weigher_.Close(expected, now_);
+    std::vector<double> limits(rates.size(), 1);
+    for (std::size_t at = 0; at < work.size(); ++at)
+      limits[std::stoul(work[at].member)] = weights[at].limit;
+    return limits;
+  }
+
+  // How often each is limited in so many rounds.
+  std::vector<int> Limited(int rounds) {
+    std::vector<int> counts(rates.size());
+    for (int round = 0; round < rounds; ++round) {
+      std::ranges::transform(Round(), counts, counts.begin(),
+                             [](double limit, int count) { return count + (limit < 1 ? 1 : 0); });
+    }
+    return counts;
+  }
+
+  void ReplaceWeigher() {
+    const Weigher old = std::exchange(weigher_, Weigher());
+    for (std::size_t at = 0; at < rates.size(); ++at)
+      weigher_.Recall(std::to_string(at), SizeLimit(old.LimitOf(std::to_string(at)).record()));
+  }
+
+  std::vector<double> rates;
+  bool only_pause = true;  // Or else those that deliver nothing have left.
+  bool are_regions = false;
+  bool restarted = false;  // The first that delivers.
+
+ private:
+  std::mt19937 dice_;
+  Instant now_;
+  Weigher weigher_;
+};
+
+TEST(SizeLimit, ANewWeigherGivesTheSameLimitsWheneverItTakesOver) {
+  constexpr int kRounds = 100;
+  const auto limits = [](unsigned seed, int replaced_at) {
+    std::mt19937 dice(seed);
+    Members all(2 + seed % 4, seed);
+    std::vector<std::vector<double>> rounds;
+    for (int round = 0; round < kRounds; ++round) {
+      const double rate = std::pow(8, dice() % 4);
+      if (dice() % 10 == 0) all.rates[dice() % all.rates.size()] = rate;
+      if (round == replaced_at) all.ReplaceWeigher();
+      rounds.push_back(all.Round());
+    }
+    return rounds;
+  };
+  for (unsigned seed = 0; seed < 12; ++seed) {
+    const auto undisturbed = limits(seed, kRounds);
+    for (int at = 1; at < kRounds; ++at)
+      ASSERT_EQ(limits(seed, at), undisturbed) << seed << " " << at;
+  }
+}
+
+TEST(SizeLimit, NoAbsenceOrRestartFreesAWrongMemberOrLimitsASoundOne) {
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    std::mt19937 dice(seed);
+    Members all(3 + seed % 4, seed);
+    all.Limited(static_cast<int>(dice() % 3) * 20);
+    const std::size_t wrong = (all.rates.size() - 1) / 2;
+    std::fill_n(all.rates.begin(), wrong, 100);
+    all.Limited(1 + static_cast<int>(dice() % 30));
+    for (int phase = 0; phase < 10; ++phase) {
+      const int rounds = 1 + static_cast<int>(dice() % 40);
+      std::vector<int> expected;
+      for (double& rate : all.rates) {
+        rate = static_cast<double>(dice() % 2) * (expected.size() < wrong ? 100 : 1);
+        expected.push_back(rate > 1 ? rounds : 0);
+      }
+      all.only_pause = dice() % 2 == 0;
+      if (dice() % 3 == 0) all.ReplaceWeigher();
+      ASSERT_EQ(all.Limited(rounds), expected) << seed << " " << phase;
+    }
+  }
+}
+
+TEST(SizeLimit, ARateThatGoesWrongIsLimitedWhilePeersPauseButNotOnceTheyHaveLeft) {
+  for (const bool only_pause : {true, false}) {
+    Members all(3);
+    all.only_pause = only_pause;
+    all.Limited(40);
+    all.rates = {1, 0, 0};
+    all.Limited(10);
+    all.rates[0] = 100;
+    EXPECT_EQ(all.Limited(40)[0], only_pause ? 40 : 0);
+    all.rates = {100, 1, 1};
+    EXPECT_THAT(all.Limited(100), ElementsAre(testing::Gt(80), 0, 0));
+  }
+}
+
+TEST(SizeLimit, AMendedMemberMayBeginANewPhaseAlone) {
+  for (const double rate : {2, 100}) {
+    Members all(3);
+    all.only_pause = false;
+    all.Limited(40);
+    all.rates = {1, 0.01, 0.01};
+    all.Limited(10);
+    all.rates[0] = 100;
+    all.Limited(100);
+    all.rates = {rate, 0, 0};
+    all.restarted = true;
+    EXPECT_EQ(all.Limited(40)[0], rate == 2 ? 0 : 40);
+  }
+}
+
+TEST(SizeLimit, TwoMembersThatChangeInEachOthersPauseAreFreeOnceTheyMeet) {
+  Members all(2);
+  all.Limited(40);
+  for (const std::vector<double>& rates : {std::vector<double>{100, 0}, {0, 100}}) {
+    all.rates = rates;
+    all.Limited(10);
+  }
+  all.rates = {100, 100};
+  EXPECT_THAT(all.Limited(10), Each(0));
+}
+
+TEST(SizeLimit, NoiseInALongWarmUpOfNewcomersDoesNotLimitTheFirstMember) {
+  Members all(3);
+  all.rates = {1, 0, 0};
+  all.Limited(100);
+  for (int round = 1; round <= 1000; ++round) {
+    all.rates[1] = all.rates[2] = round / 1000.0;
+    ASSERT_THAT(all.Round(), Each(1)) << round;
+  }
+}
+
+TEST(SizeLimit, ARateThatGoesWrongDoesNotHideInLongWork) {
+  for (const bool are_regions : {false, true}) {
+    Members all(3);
+    all.are_regions = are_regions;
+    all.Limited(40);
+    all.rates[0] = 20;
+    EXPECT_THAT(all.Round(800), ElementsAre(DoubleNear(0.05, 0.02), 1, 1));
+  }
+}
+
+// Only a region's work tells how large its single steps were.
+TEST(SizeLimit, KnownBugARateThatGoesWrongInTheLongWorkOfOneSiteAloneIsLimited) {
+  const auto limit = [](bool are_regions) {
+    Members all(3);
+    all.are_regions = are_regions;
+    all.Limited(40);
+    all.rates = {20, 0, 0};
+    return all.Round(800)[0];
+  };
+  EXPECT_LT(limit(true), 0.1);
+  KnownBug([&] { EXPECT_LT(limit(false), 0.1); });
 }
 
 TEST(Lateness, WorkOlderThanSIsDiscountedAndThenRefused) {

@@ -176,6 +176,10 @@ Result<proto::Manifest> AskStart(HubChannel& hub, const ClusterConfig& config,
   HW_TRY(history);
   proto::Legacy& legacy = *start.mutable_legacy();
   books.Bequeath(config, legacy);
+  // An operator shuts a member out after the last good version, which is the one to go on from.
+  Statement today = books;
+  HW_TRY(today.ReadOn(hub));
+  today.BequeathQuarantines(config, legacy);
   legacy.set_run(config.run);
   *legacy.mutable_history() = ToProto(*history);
   Progress progress = version.progress();

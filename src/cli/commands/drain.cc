@@ -24,6 +24,8 @@ constexpr Duration kPoll = std::chrono::milliseconds(100);
 
 // How far back to look for a silent region's last work.
 constexpr std::uint64_t kEntriesSearched = 1024;
+// And for the newest version.
+constexpr std::uint64_t kEntriesSinceVersion = 128;
 
 struct Target {
   RegionId id = 0;
@@ -141,14 +143,14 @@ Status CheckRest(const Targets& targets, const Arguments& arguments) {
 }
 
 // The newest entries of the ledger, or none if they can't be had.
-std::vector<LedgerEntry> LastEntries(HubChannel& hub) {
+std::vector<LedgerEntry> LastEntries(HubChannel& hub, std::uint64_t count) {
   proto::Question question;
   question.mutable_find();
   const Answer found = hub.Ask(question, proto::Answer::kFindings);
   if (!found.ok()) return {};
   const std::uint64_t size = found->findings().ledger_size();
   std::vector<LedgerEntry> entries;
-  for (std::uint64_t next = size - std::min(size, kEntriesSearched) + 1; next <= size;) {
+  for (std::uint64_t next = size - std::min(size, count) + 1; next <= size;) {
     question.mutable_entries()->set_first_index(next);
     question.mutable_entries()->set_most(kEntriesSearched);
     const Answer batch = hub.Ask(question, proto::Answer::kEntries);
@@ -178,7 +180,7 @@ std::string LastWorkOf(RegionId region, const std::vector<LedgerEntry>& entries)
 void PrintLackingWork(const Targets& targets) {
   if (std::ranges::all_of(targets, &Target::answered)) return;
   const std::vector<LedgerEntry> entries =
-      LastEntries(*std::ranges::find_if(targets, &Target::answered)->channel);
+      LastEntries(*std::ranges::find_if(targets, &Target::answered)->channel, kEntriesSearched);
   for (const Target& target : targets) {
     if (target.answered()) continue;
     fmt::print(
@@ -186,6 +188,20 @@ void PrintLackingWork(const Targets& targets) {
         "returns.\n",
         target.region, LastWorkOf(target.id, entries));
   }
+}
+
+// Hubs always have the version before the newest.
+void PrintRunningMean(const Targets& targets) {
+  std::vector<LedgerEntry> entries =
+      LastEntries(*std::ranges::find_if(targets, &Target::answered)->channel, kEntriesSinceVersion);
+  std::erase_if(entries, [](const LedgerEntry& entry) { return !entry.version; });
+  if (entries.empty() || !entries.back().closing || entries.back().outer_carry == 0) return;
+  const std::uint64_t closing = entries.back().version.value_or(1);
+  fmt::print(
+      "Version {0} holds the last steps in full. Version {1} is the running mean before it, which "
+      "is often better after a constant learning rate. It stays until training goes on, or for "
+      "good with `headwater pin`.\n",
+      closing, closing - 1);
 }
 
 std::string StateOf(const Target& target) {
@@ -221,6 +237,7 @@ Status RunDrain(const Arguments& arguments) {
     rest = std::move(listed);
   if (rest.ok()) {
     PrintLackingWork(*targets);
+    if (arguments.region.empty()) PrintRunningMean(*targets);
     return {};
   }
   return Error{

@@ -9,6 +9,7 @@
 #include "cli/commands/commands.h"
 #include "cli/hub_finder.h"
 #include "cli/output.h"
+#include "ledger/manifest_bytes.h"
 #include "region/applicant.h"
 
 namespace headwater {
@@ -63,6 +64,16 @@ Result<proto::QuarantineList> AskUntilGranted(HubChannel& hub, const Quarantine&
                "and `headwater status`"};
 }
 
+// Whether the list is still that of the run's backup, so that no order repeats one of this run.
+bool IsInherited(HubChannel& hub, const proto::QuarantineList& list) {
+  proto::Question question;
+  question.mutable_entries()->set_first_index(list.changed_at());
+  question.mutable_entries()->set_most(1);
+  const auto answer = hub.Ask(question, proto::Answer::kEntries);
+  return answer.ok() && answer->entries().manifests_size() == 1 &&
+         ManifestOf(answer->entries().manifests(0)).has_legacy();
+}
+
 const char* TextOf(Quarantine::State state) {
   if (state == Quarantine::TRUSTED) return "trusted";
   return state == Quarantine::NONE ? "released" : "quarantined";
@@ -103,7 +114,8 @@ Status SetState(const Arguments& arguments, Quarantine::State state) {
   const std::string member = NameOfMember(arguments.region, arguments.site);
   const auto before = Ask(hub, std::nullopt);
   HW_TRY(before);
-  if (StateIn(*before, wish) == state) {
+  if (StateIn(*before, wish) == state &&
+      (state == Quarantine::NONE || !IsInherited(hub, *before))) {
     return Error{ErrorCode::kInvalid,
                  state == Quarantine::NONE
                      ? fmt::format("the {} has no quarantine of its own; `headwater members` lists "

@@ -68,6 +68,9 @@ void Contributor::AwaitGrant() {
   region_.Grant(incarnation());
   const std::uint64_t promised = region_.view().promised;
   if (promised != 0 && promised < incarnation()) adopter_.StartAnew(proto::Judgement::STALE);
+  if (!region_.view().misjudged) return;
+  context_.log.warn("before it had the ledger, it took work of a quarantined or limited site");
+  adopter_.StartAnew(proto::Judgement::STALE);
 }
 
 bool Contributor::Advance(bool has_leader, const std::optional<Version>& exact,
@@ -228,7 +231,7 @@ void Contributor::Describe(proto::Report& report) const {
   const RegionView region = region_.view();
   report.set_idle(region.at_rest && (open_base || !region.open_base));
   report.set_awaited(region.awaited);
-  report.set_has_sites(region.has_sites);
+  report.set_has_sites(region.has_sites && !region.all_quarantined);
   if (region.quarantines) *report.mutable_quarantines() = *region.quarantines;
   if (region.demand) *report.mutable_demand() = *region.demand;
   for (const proto::DeltaHeader& delta : outbox_.unjudged()) {

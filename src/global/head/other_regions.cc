@@ -21,6 +21,7 @@ ForeignWork ForeignWorkIn(const proto::Manifest& manifest, RegionId self, Swatch
   std::vector<const proto::Judgement*> witnesses;
   std::vector<double> batches;
   std::vector<double> paces;
+  std::vector<double> losses;
   double shares = 0;
   for (const proto::Judgement& judgement : manifest.judgements()) {
     if (!judgement.applied()) continue;
@@ -28,6 +29,7 @@ ForeignWork ForeignWorkIn(const proto::Manifest& manifest, RegionId self, Swatch
     if (judgement.delta().region() != self) {
       batches.push_back(judgement.tally().step_tokens());
       paces.push_back(judgement.tally().steps_s());
+      if (judgement.tally().has_loss()) losses.push_back(judgement.tally().loss());
       if (judgement.tally().has_agreement() && judgement.tally().agreement() >= -1)
         witnesses.push_back(&judgement);
       continue;
@@ -39,6 +41,7 @@ ForeignWork ForeignWorkIn(const proto::Manifest& manifest, RegionId self, Swatch
   if (batches.empty()) return {};
   work.step_tokens = LowerMedian(std::move(batches));
   work.steps_s = LowerMedian(std::move(paces));
+  if (!losses.empty()) work.loss = LowerMedian(std::move(losses));
   std::ranges::sort(witnesses, std::greater(),
                     [](const auto* one) { return one->tally().agreement(); });
   double heard = 0;

@@ -15,6 +15,16 @@ constexpr Duration kWishLasts = std::chrono::seconds(2);
 
 Error Refusal(std::string text) { return {ErrorCode::kRefused, std::move(text)}; }
 
+// Whether the run began from a backup that has an account of the site.
+bool IsInBackup(const HeadContext& context, const Quarantine& entry) {
+  if (!context.ledger.version()) return false;
+  const Result<proto::Manifest> first = context.ledger.Read(context.ledger.IndexOf(0));
+  return first.ok() && std::ranges::any_of(first->legacy().accounts(), [&](const auto& account) {
+           return account.region() == context.config.regions[entry.region()].name &&
+                  account.site() == entry.site();
+         });
+}
+
 }  // namespace
 
 Result<proto::QuarantineList> QuarantineDesk::Ask(const proto::QuarantineList& wishes) {
@@ -41,7 +51,7 @@ Status QuarantineDesk::Check(const Quarantine& entry) const {
   if (entry.site().empty() || known.At(entry.region(), entry.site()) != Quarantine::NONE) return {};
   // A mistyped name would otherwise leave the real site at work.
   const Books books = context_.ledger.books(entry.region());
-  if (std::ranges::count(books.names(), entry.site()) > 0) return {};
+  if (std::ranges::count(books.names(), entry.site()) > 0 || IsInBackup(context_, entry)) return {};
   return Refusal(fmt::format(
       "the ledger has no work of a site {:?} in {}; `headwater members` lists the sites",
       entry.site(), context_.config.regions[entry.region()].name));

@@ -38,7 +38,7 @@ Coordinator::Coordinator(const ClusterConfig& config, const Ledger& ledger, Ball
       lessor_(ledger, roster_, now),
       sent_(kMaxRegions) {
   if (const auto version = ledger.version()) drift_ = ledger.at(ledger.IndexOf(*version)).drift();
-  sharer_.Recall(ledger);
+  sharer_.Recall(ledger, roster_.size());
 }
 
 void Coordinator::OnReport(RegionId from, const proto::Report& report, Instant now) {
@@ -339,13 +339,12 @@ void Coordinator::ListRests(proto::Cut& cut) const {
 void Coordinator::Weigh(std::span<proto::DeltaHeader> work, proto::Cut& cut, Instant now) {
   const VersionNumber version = ledger_.version().value();
   const Progress progress = ledger_.progress();
-  const RunSoFar run{progress.steps - progress.restore.undone_steps, drift_,
-                     policy_.terms().step_bits};
+  const RunSoFar run{progress.steps - progress.restore.undone_steps, drift_};
   const auto last_rule = [&] {
     return cuts_.empty() ? ledger_.at(ledger_.IndexOf(version)).rule() : cuts_.back().cut().rule();
   };
   if (work.empty()) {
-    *cut.mutable_rule() = ClosingRule(config_, last_rule(), run);
+    *cut.mutable_rule() = ClosingRule(last_rule());
   } else {
     const auto working = std::bind_front(&Coordinator::Works, this);
     std::vector<double> discounts;
@@ -357,9 +356,7 @@ void Coordinator::Weigh(std::span<proto::DeltaHeader> work, proto::Cut& cut, Ins
                                         ? OutageRule(last_rule(), work)
                                         : OuterRuleFor(config_, shares, StepsIn(work, shares), run);
     *cut.mutable_rule() = RuleAfter(config_, last_rule(), wanted);
-    sharer_.CountSteps(work, shares, [this](RegionId region) {
-      return roster_.live(region) && roster_.report(region).has_sites();
-    });
+    sharer_.CountSteps(work, shares);
     cut.mutable_shares()->Add(shares.begin(), shares.end());
   }
   SetArithmetic(cut.version(), last_rule(), *cut.mutable_rule());
@@ -409,6 +406,7 @@ std::optional<proto::Manifest> Coordinator::NextManifest(Instant now) {
   proto::Manifest manifest;
   if (!ledger_.version()) {
     manifest = first_.Ready(roster_).value_or(proto::Manifest());
+    InheritQuarantines(config_, manifest);
   } else if (!cuts_.empty() && !cuts_.front().cut().proposed()) {
     if (auto step = cuts_.front().Stored(roster_)) {
       manifest = StepManifest(cuts_.front(), std::move(*step), drift_);

@@ -118,7 +118,9 @@ class Coordinator {
   Instant restore_began_;
   CutPolicy policy_;
   Reunion reunion_;
-  Sharer sharer_;
+  Sharer sharer_{[this](RegionId region) {
+    return roster_.live(region) && roster_.report(region).has_sites();
+  }};
   Lessor lessor_;
 
   std::deque<OpenCut> cuts_;  // For the next versions, in order.

@@ -51,6 +51,7 @@ proto::Manifest StepManifest(const OpenCut& cut, proto::PayloadRef step,
     judgement.set_share(share);
     judgement.set_size(delta.drift());
     judgement.set_steps(delta.steps());
+    *judgement.mutable_record() = delta.record();
     if (IsCutBack(delta.cutback())) *judgement.mutable_cutback() = delta.cutback();
     if (delta.cutback().has_discount()) {
       judgement.set_trained_from(delta.base());
@@ -143,6 +144,15 @@ void AddQuarantines(const proto::Report& report, const Ledger& ledger, proto::Ma
   for (const proto::Quarantine& entry : report.quarantines().entries()) {
     if (!known.Has(entry) && known.Fits(entry, manifest.quarantines().size()))
       *manifest.add_quarantines() = entry;
+  }
+}
+
+void InheritQuarantines(const ClusterConfig& config, proto::Manifest& first) {
+  for (const proto::Legacy::Member& member : first.legacy().quarantines()) {
+    for (RegionId region = 0; region < config.regions.size(); ++region) {
+      if (config.regions[region].name == member.region())
+        *first.add_quarantines() = MakeQuarantine(region, member.site(), member.state());
+    }
   }
 }
 

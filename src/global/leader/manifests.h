@@ -31,6 +31,9 @@ void AddConstants(const proto::Report& report, const Ledger& ledger, proto::Mani
 // Grants the report's wishes for quarantines, unless the manifest has another report's.
 void AddQuarantines(const proto::Report& report, const Ledger& ledger, proto::Manifest& manifest);
 
+// Gives version 0 of a run from a backup the quarantines of the regions that it still has.
+void InheritQuarantines(const ClusterConfig& config, proto::Manifest& first);
+
 // Grants the next incarnation to no process, unless that was done. Every delta of the region then
 // has a verdict.
 void AddClosure(RegionId region, const Ledger& ledger, proto::Manifest& manifest);

@@ -30,7 +30,10 @@ Contribution ContributionOf(const proto::DeltaHeader& delta) {
           .steps = std::max(1.0, steps),
           .size = delta.drift() > 0 ? Positive(delta.drift()) : 0,
           .unit = UnitNumbered(delta.tally().counts()),
-          .weights = delta.weights() > 0 ? delta.weights() : 0};
+          .weights = delta.weights() > 0 ? delta.weights() : 0,
+          .step = delta.tally().size() > 0 ? Positive(delta.tally().size()) : 0,
+          .restarted = std::ranges::count(delta.tally().launches(), 0U,
+                                          &proto::Tally::Launch::updates_before) > 0};
 }
 
 std::vector<Contribution> ContributionsOf(std::span<const proto::DeltaHeader> deltas) {
@@ -40,7 +43,7 @@ std::vector<Contribution> ContributionsOf(std::span<const proto::DeltaHeader> de
 }
 
 Weigher::Expected ByName(const std::function<bool(RegionId)>& working) {
-  return [&working](const std::string& region) {
+  return [working](const std::string& region) {
     return working(static_cast<RegionId>(std::stoul(region)));
   };
 }
@@ -56,7 +59,14 @@ void MakeMean(std::span<const proto::DeltaHeader> deltas, std::span<float> share
   for (float& share : shares) share = static_cast<float>(share / total);
 }
 
-void Sharer::Recall(const Ledger& ledger) {
+Sharer::Sharer(const std::function<bool(RegionId)>& has_sites)
+    : has_sites_(ByName(has_sites)), weigher_(has_sites_) {}
+
+void Sharer::Recall(const Ledger& ledger, std::size_t regions) {
+  for (RegionId region = 0; region < regions; ++region) {
+    if (const std::optional<proto::SizeRecord> record = ledger.books(region).record())
+      weigher_.Recall(std::to_string(region), SizeLimit(*record));
+  }
   const VersionNumber newest = ledger.version().value_or(0);
   for (VersionNumber version = newest - std::min(newest, kVersionsRecalled); version < newest;) {
     const Result<proto::Manifest> manifest = ledger.Read(ledger.IndexOf(++version));
@@ -68,7 +78,7 @@ void Sharer::Recall(const Ledger& ledger) {
       delta.set_tokens(judgement.tokens());
       delta.set_steps(judgement.steps());
       delta.set_drift(judgement.size());
-      weigher_.Recall(ContributionOf(delta), FromProto(judgement.cutback()).limit);
+      weigher_.Recall(ContributionOf(delta));
     }
   }
 }
@@ -88,17 +98,16 @@ std::vector<float> Sharer::Deal(std::span<proto::DeltaHeader> deltas,
     paces_[delta.id().region()] = say.together().step_s / work[shares.size()].stride.step_s;
     const double discount = discounts[shares.size()];
     *delta.mutable_cutback() = MakeCutback(discount, cap, limit);
+    *delta.mutable_record() = weigher_.LimitOf(work[shares.size()].member).record();
     shares.push_back(static_cast<float>(say.scale() * claim * cap * limit * discount));
   }
   return shares;
 }
 
-void Sharer::CountSteps(std::span<proto::DeltaHeader> deltas, std::span<const float> shares,
-                        const std::function<bool(RegionId)>& has_sites) {
+void Sharer::CountSteps(std::span<proto::DeltaHeader> deltas, std::span<const float> shares) {
   const double steps = NewStepsIn(deltas, shares);
   if (!(steps > 0)) return;
-  const auto part =
-      static_cast<float>(step_count_.MadeUp(steps, weigher_, ByName(has_sites)) / steps);
+  const auto part = static_cast<float>(step_count_.MadeUp(steps, weigher_, has_sites_) / steps);
   for (proto::DeltaHeader& delta : deltas) {
     delta.set_made_up_steps(std::lerp(delta.made_up_steps(), delta.steps(), part));
   }

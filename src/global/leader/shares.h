@@ -24,16 +24,18 @@ void MakeMean(std::span<const proto::DeltaHeader> deltas, std::span<float> share
 
 class Sharer {
  public:
-  // A new leader goes on from the sizes and limits of the last versions.
-  void Recall(const Ledger& ledger);
+  // A region that `has_sites` but doesn't work only pauses.
+  explicit Sharer(const std::function<bool(RegionId)>& has_sites);
+
+  // A new leader goes on from the records of that many regions, and the sizes of the last versions.
+  void Recall(const Ledger& ledger, std::size_t regions);
   // Returns the shares of deltas that are to have these `discounts`, and sets their cutbacks. The
   // shares leave room for each region that is `working` and has no delta in this cut.
   std::vector<float> Deal(std::span<proto::DeltaHeader> deltas, std::span<const double> discounts,
                           const std::function<bool(RegionId)>& working, Instant now);
 
   // After Deal. Adds to the deltas' made_up_steps, for regions that pause in turn.
-  void CountSteps(std::span<proto::DeltaHeader> deltas, std::span<const float> shares,
-                  const std::function<bool(RegionId)>& has_sites);
+  void CountSteps(std::span<proto::DeltaHeader> deltas, std::span<const float> shares);
 
   // Leaves out the deltas that Deal would limit, unlike their regions' last, so that a change which
   // all make can reach the others' deltas first. Each waits for two cuts at most, and only if
@@ -45,6 +47,7 @@ class Sharer {
   [[nodiscard]] std::optional<float> PaceOf(RegionId region) const;
 
  private:
+  Weigher::Expected has_sites_;
   Weigher weigher_;
   StepCount step_count_;
   std::map<RegionId, double> paces_;

@@ -20,15 +20,7 @@ constexpr double kUsualAlignment = 0.1;
 constexpr double kMostBoldness = 1.5;
 // More than the usual gain is given only while a version itself makes up this fraction of the lead.
 constexpr double kMostAtOnce = 0.75;
-// Below this Vigor, the sites' learning rate is running out.
-constexpr double kSpentVigor = 0.7;
-// Up to these lengths, a run is better closed on its prediction than on G.
-constexpr double kShortRunSteps = 200;
-constexpr double kShortDecayingRunSteps = 800;
-// So is a run of this few versions, once its steps are down to this fraction of their peak.
-constexpr double kFewVersions = 12;
-constexpr double kSettledDrift = 0.15;
-constexpr double kFineBits = 4;
+constexpr double kUsualVersionSteps = 8;
 // Of the constants, which are stored as floats.
 constexpr double kRounding = 1e-6;
 // A gain of 1, after the rounding of a momentum near 1.
@@ -48,13 +40,6 @@ double EffectiveRegions(std::span<const float> shares) {
 // The size of the sites' steps as a fraction of those that the momentum holds, up to one.
 double Vigor(const proto::Drift& drift) {
   return drift.lasting() > drift.recent() ? drift.recent() / drift.lasting() : 1;
-}
-
-// G still holds some of such a run's first versions. With few bits it is the better model all the
-// same, since it averages the codec's noise.
-bool SettledInFewVersions(const RunSoFar& run) {
-  return run.bits >= kFineBits && run.steps <= kFewVersions * run.drift.version_steps() &&
-         run.drift.recent() < kSettledDrift * run.drift.peak();
 }
 
 // Sites that go on along M bear more gain, and those that take it back bear none. 1 is usual.
@@ -201,7 +186,10 @@ proto::OuterRule RuleAfter(const ClusterConfig& config, const proto::OuterRule& 
   proto::OuterRule rule = wanted;
   if (OwesMomentum(last)) {
     if (const auto pay_out = PayOutFor(config, last, wanted)) rule = PayingOutRule(last, *pay_out);
-  } else if (!config.whitens() && last.hold() != 0 && last.momentum() != 0) {
+  } else if (config.whitens()) {
+    // The look-ahead is what M is worth to the prediction, so G makes up for any change of it.
+    rule.set_carry(last.look_ahead() - rule.look_ahead());
+  } else if (last.hold() != 0 && last.momentum() != 0) {
     // Only the default rule holds regions back.
     rule = SettlingRule(last);
   }
@@ -209,18 +197,11 @@ proto::OuterRule RuleAfter(const ClusterConfig& config, const proto::OuterRule& 
   return rule;
 }
 
-proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule& last,
-                             const RunSoFar& run) {
-  // G is a running mean of the models that sites trained from. Once they move more by noise than
-  // by progress, that mean is better than the newest of them. The momentum then stays, for a
-  // resume.
-  const bool mean_is_better =
-      run.steps > (Vigor(run.drift) > kSpentVigor ? kShortRunSteps : kShortDecayingRunSteps) &&
-      !SettledInFewVersions(run);
-  proto::OuterRule rule = last;
-  rule.clear_carry();
-  rule.clear_outage();
-  if (!mean_is_better && config.whitens() && !OwesMomentum(last)) rule = SettlingRule(last);
+proto::OuterRule ClosingRule(const proto::OuterRule& last) {
+  // A user's rule looks ahead by just what one more of its steps adds.
+  const bool is_users = OwesMomentum(last) || (last.hold() == 0 && last.look_ahead() == 0);
+  proto::OuterRule rule =
+      is_users ? RuleOf(last.rate(), last.momentum(), last.look_ahead()) : SettlingRule(last);
   rule.set_closing(true);
   return rule;
 }
@@ -232,6 +213,14 @@ proto::OuterRule OutageRule(const proto::OuterRule& last,
     rule.set_outage(std::max(rule.outage(), delta.length()));
   }
   return rule;
+}
+
+std::optional<double> ComingGain(const ClusterConfig& config, const proto::OuterRule& last) {
+  // The default rule has no momentum only in single versions, whose gain says nothing of the next.
+  if (config.whitens()) return last.momentum() > 0 ? std::optional(GainOf(last)) : std::nullopt;
+  // A constant that the user has left to the leader depends on what versions hold.
+  if (last.rate() > 0 && !(config.outer_rate && config.outer_momentum)) return GainOf(last);
+  return GainOf(RuleAfter(config, last, UsersRule(config, 1, kUsualVersionSteps, 0)));
 }
 
 // Multiples of the golden ratio fill the interval evenly over any span of versions.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -50,28 +51,31 @@ struct OuterTuning {
 struct RunSoFar {
   double steps = 0;  // Of a typical site.
   proto::Drift drift;
-  double bits = 0;  // A value, in its usual outer steps.
 };
 
 // For a version that mixes deltas by `shares` and holds `steps` optimizer steps of a typical site.
 proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float> shares,
                               double steps, const RunSoFar& run, const OuterTuning& tuning = {});
 
-// For every version with work. It is the `wanted` rule, unless the `last` one is giving way to
-// another, which would misread M. The default rule then goes to its prediction at once, and ends M.
-// A user's pays M out, also through an outage.
+// For every version with work. It is the `wanted` rule, whose default constants get a carry that
+// leaves the prediction still. That is unless the `last` rule is giving way to another, which would
+// misread M. The default rule then goes to its prediction at once, and ends M. A user's pays M out,
+// also through an outage.
 proto::OuterRule RuleAfter(const ClusterConfig& config, const proto::OuterRule& last,
                            const proto::OuterRule& wanted);
 
-// For the version with no deltas that is made once no site trains. `last` is the rule of the
-// version before it. journal/closing-version.md has the measurements.
-proto::OuterRule ClosingRule(const ClusterConfig& config, const proto::OuterRule& last,
-                             const RunSoFar& run);
+// For the version with no deltas that is made once no site trains: it goes to the prediction of the
+// `last` rule, and so holds the last steps. journal/closing-version.md has the measurements.
+proto::OuterRule ClosingRule(const proto::OuterRule& last);
 
 // For the version that ends an outage: it goes from the prediction of the `last` rule to the mean
 // of the regions' models, and leaves no momentum. Its gain is 1, so it undoes no discount.
 proto::OuterRule OutageRule(const proto::OuterRule& last,
                             std::span<const proto::DeltaHeader> deltas);
+
+// How many times the step of the version after `last` is likely to move G in the end, unless it
+// ends an outage. Empty if `last` doesn't tell.
+std::optional<double> ComingGain(const ClusterConfig& config, const proto::OuterRule& last);
 
 // Sets how a rule that is made now is applied to `version`, whose parent was made by `last`.
 void SetArithmetic(std::uint64_t version, const proto::OuterRule& last, proto::OuterRule& rule);

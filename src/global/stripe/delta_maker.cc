@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "global/leader/update_rule.h"
 #include "global/stripe/soundness.h"
 
 namespace headwater {
@@ -26,9 +27,8 @@ void DeltaMaker::Adopt(const proto::Task::Adopt& adopt,
   passing_ = adopt.passing();
   if (adopt.anew()) region_.Reset(whole_layout);
   if (adopt.anew() || adopt.discard()) predictor_.Forget();
-  // The default rule has no momentum only in single versions, whose gain says nothing of the next.
-  if (rule.rate() > 0 && (rule.momentum() > 0 || !config_.whitens()))
-    region_.SetGain(rule.rate() / (1 - rule.momentum()));
+  gain_ = ComingGain(config_, rule).value_or(gain_);
+  TellGain();
   predictor_.Follow(step, rule, adopt.settled_sequence(), sketch);
   if (adopt.discard()) {
     // The delta will be refused, so no part of it may reach a later one.
@@ -38,6 +38,14 @@ void DeltaMaker::Adopt(const proto::Task::Adopt& adopt,
   }
   Revise();
 }
+
+void DeltaMaker::SetOutlook(const proto::Outlook& outlook) {
+  predictor_.SetOutlook(outlook);
+  in_outage_ = outlook.outage();
+  TellGain();
+}
+
+void DeltaMaker::TellGain() { region_.SetGain(in_outage_ ? 1 : static_cast<float>(gain_)); }
 
 void DeltaMaker::Preview(const std::vector<ComingStep>& coming, std::uint64_t chosen_version,
                          const std::vector<ArrivedSlice>& slices) {

@@ -23,13 +23,14 @@ class DeltaMaker {
   void Adopt(const proto::Task::Adopt& adopt, const std::shared_ptr<const Layout>& whole_layout,
              const Digest& step, const proto::OuterRule& rule,
              const std::optional<Sketched>& sketch);
-  void SetOutlook(const proto::Outlook& outlook) { predictor_.SetOutlook(outlook); }
+  void SetOutlook(const proto::Outlook& outlook);
   // Brings R up to date with the steps that are on their way. Requires an Adopt.
   void Preview(const std::vector<ComingStep>& coming, std::uint64_t chosen_version,
                const std::vector<ArrivedSlice>& slices);
 
  private:
   void Revise();
+  void TellGain();
 
   const ClusterConfig& config_;
   const GlobalModel& model_;
@@ -37,6 +38,8 @@ class DeltaMaker {
   Predictor predictor_;
   bool passing_ = false;   // As in the last Adopt.
   proto::OuterRule rule_;  // Of the last version that was adopted.
+  double gain_ = 1;        // That a delta gets, unless it ends an outage.
+  bool in_outage_ = false;
 };
 
 }  // namespace headwater

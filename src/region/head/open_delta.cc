@@ -24,8 +24,19 @@ constexpr double kFarSteps = 128;
 // What a site did in an outage counts for this many steps, if the outage ended without it.
 constexpr double kLateSteps = 16;
 
-Vitals VitalsOf(const SiteUpdate& update) {
-  const double size = update.squares.finite ? SizeOf(update).parameters : 0;
+// The size of all that it changes. A site reports its weight decay beside the update.
+double ChangeIn(const SiteUpdate& update, double weights) {
+  const Layout& layout = *update.layout;
+  double squares = 0;
+  for (std::size_t at = 0; at < std::min(update.decay.size(), layout.tensors().size()); ++at) {
+    squares += std::pow(update.decay[at], 2) * static_cast<double>(layout.tensor(at).count);
+  }
+  const auto values = static_cast<double>(std::max<std::uint64_t>(1, layout.parameter_values()));
+  return std::hypot(SizeOf(update).parameters, weights * std::sqrt(squares / values));
+}
+
+Vitals VitalsOf(const SiteUpdate& update, double weights) {
+  const double size = update.squares.finite ? ChangeIn(update, weights) : 0;
   return {
       update.site, static_cast<double>(update.tokens), update.loss,
       std::min(kLargestLoss, size / static_cast<double>(std::max<std::uint64_t>(1, update.steps))),
@@ -62,16 +73,40 @@ OpenDelta::OpenDelta(const ClusterConfig& config, Weigher::Expected seated)
 Contribution OpenDelta::ContributionOf(const SiteUpdate& update) const {
   const auto steps = static_cast<double>(std::max<std::uint64_t>(1, update.steps));
   const double batch = static_cast<double>(std::max<std::uint64_t>(1, update.tokens)) / steps;
-  return {update.site, {batch, update.step_s, batch, update.noise},
-          steps,       SizeOf(update).parameters,
-          update.unit, weights_};
+  return {.member = update.site,
+          .stride = {batch, update.step_s, batch, update.noise},
+          .steps = steps,
+          .size = ChangeIn(update, weights_),
+          .unit = update.unit,
+          .weights = weights_,
+          .restarted = update.sources.at(0).update == 1};
+}
+
+void OpenDelta::Recall(const Books& books) {
+  for (const auto& [site, record] : books.site_records()) {
+    SizeLimit limit(record);
+    const auto [known, is_new] = recorded_.try_emplace(site, limit);
+    if (!is_new && std::exchange(known->second, limit).IsLike(limit)) continue;
+    weigher_.Recall(site, limit);
+    const auto taken = unvetted_.find(site);
+    if (taken != unvetted_.end() && limit.was_limited())
+      misjudged_ |= limit.Uphold(taken->second) < 1;
+  }
+}
+
+void OpenDelta::Grant(std::uint64_t incarnation) {
+  incarnation_ = incarnation;
+  for (const auto& [site, piece] : std::exchange(unvetted_, {}))
+    misjudged_ |= !quarantine_(site).empty();
 }
 
 void OpenDelta::Reset(const std::shared_ptr<const Layout>& layout) {
   layout_ = layout;
   whitened_fraction_ = whitens_ ? FractionInMatrices(*layout) : 0;
   screen_ = Screen();
-  weigher_ = Weigher();
+  weigher_.StartOver();
+  unvetted_.clear();
+  misjudged_ = false;
   for (Entry& entry : round_) entry.refusal = kReplaced;
   open_.reset();
   tally_.RefuseAll();
@@ -111,12 +146,21 @@ std::vector<std::optional<OpenDelta::Weighted>> OpenDelta::Enter(
     if (!entry.refusal.empty()) continue;
     entry.weight = *weight++;
     MindOutage(entry, now);
+    if (incarnation_ == 0) NoteUnvetted(entry);
     // After so many steps the update is no noisy direction, but a place, which whitening would
     // miss.
     const bool far = static_cast<double>(entry.update.steps) > std::max(kFarSteps, long_steps_);
     weighted.back() = {entry.factor(), far || entry.discount < 1 || entry.weight.limit < 1};
   }
   return weighted;
+}
+
+void OpenDelta::NoteUnvetted(const Entry& entry) {
+  const Contribution work = ContributionOf(entry.update);
+  const SizeLimit::Piece piece{work.size * entry.weight.limit, work.steps};
+  SizeLimit::Piece& largest = unvetted_[work.member];
+  if (piece.size / std::sqrt(piece.steps) > largest.size / std::sqrt(largest.steps))
+    largest = piece;
 }
 
 // Such an update also holds what the refused one's codes left out.
@@ -264,7 +308,8 @@ UpdateOutcome OpenDelta::Take(const Entry& entry, double scale, std::uint64_t ve
   open.tokens += update.tokens;
   unit_ = std::max(unit_, update.unit);
   fp32_tensors_ = std::max(fp32_tensors_, update.fp32_tensors);
-  vitals_.try_emplace(update.site, Vitals{update.site}).first->second.Add(VitalsOf(update));
+  vitals_.try_emplace(update.site, Vitals{update.site})
+      .first->second.Add(VitalsOf(update, weights_));
   // The leader weighs a delta by its tokens a step. Counting the cutbacks here would undo them.
   open.steps += entry.weight.claim * scale * ContributionOf(update).steps;
   open.counted_steps += entry.factor() * scale * ContributionOf(update).steps;
@@ -276,7 +321,7 @@ UpdateOutcome OpenDelta::Take(const Entry& entry, double scale, std::uint64_t ve
           .sequence = sequence_,
           .share = share,
           .cutback = MakeCutback(entry.discount, entry.weight.cap, entry.weight.limit),
-          .vitals = VitalsOf(update),
+          .vitals = VitalsOf(update, weights_),
           .batches = update.batches,
           .trained = update.trained};
 }
@@ -289,7 +334,7 @@ UpdateOutcome OpenDelta::Refuse(const SiteUpdate& update, std::string reason) {
           .sources = update.sources,
           .tokens = update.tokens,
           .refusal = std::move(reason),
-          .vitals = VitalsOf(update),
+          .vitals = VitalsOf(update, weights_),
           .batches = update.batches};
 }
 
@@ -312,11 +357,21 @@ ClosedDelta OpenDelta::Close(std::uint64_t version) {
   for (auto& [name, vitals] : std::exchange(vitals_, {})) {
     vitals.silent = cadence_.IsSilent(vitals) ? 1 : 0;
     sites.push_back(std::move(vitals));
+    AddRecord(name, closed.tally);
   }
   Write(HealthOf(sites), closed.tally);
   ++sequence_;
   unjudged_.push_back(began_at_);
   return closed;
+}
+
+void OpenDelta::AddRecord(const std::string& site, proto::Tally& tally) {
+  const SizeLimit limit = weigher_.LimitOf(site);
+  if (recorded_[site].IsLike(limit)) return;
+  recorded_[site] = limit;
+  proto::Tally::SiteRecord& added = *tally.add_records();
+  added.set_site(site);
+  *added.mutable_record() = limit.record();
 }
 
 void OpenDelta::Judged(std::uint64_t parent) {

@@ -15,6 +15,7 @@
 #include "data/trained.h"
 #include "region/head/screen.h"
 #include "region/regional_tier.h"
+#include "work/books.h"
 #include "work/step_count.h"
 #include "work/tally.h"
 #include "work/weigher.h"
@@ -42,7 +43,9 @@ class OpenDelta {
   // Work from before it is refused.
   void SetRestore(const Restore& restore) { restore_ = restore; }
   // So is work that was promised to an earlier incarnation.
-  void Grant(std::uint64_t incarnation) { incarnation_ = incarnation; }
+  void Grant(std::uint64_t incarnation);
+  // Takes over the sites' limits from the ledger. Until Grant, the hub's ledger may be old.
+  void Recall(const Books& books);
   // The run's, as far as the hub knows.
   void SetNewest(std::uint64_t version) { newest_ = version; }
   void SetWeights(double size) { weights_ = size; }
@@ -68,6 +71,8 @@ class OpenDelta {
   void Judged(std::uint64_t parent);
 
   [[nodiscard]] bool round_has_work() const;
+  // Whether it took work before Grant that the whole ledger would have had it refuse or limit.
+  [[nodiscard]] bool misjudged() const { return misjudged_; }
   // Empty until it holds an update.
   [[nodiscard]] std::optional<std::uint64_t> base() const;
   [[nodiscard]] double counted_steps() const { return open_ ? open_->counted_steps : 0; }
@@ -99,6 +104,8 @@ class OpenDelta {
   [[nodiscard]] Contribution ContributionOf(const SiteUpdate& update) const;
   void Age(Entry& entry, std::uint64_t version) const;
   void MindOutage(Entry& entry, Instant now) const;
+  void NoteUnvetted(const Entry& entry);
+  void AddRecord(const std::string& site, proto::Tally& tally);
   ClosedDelta& Open(std::uint64_t version);
   UpdateOutcome Take(const Entry& entry, double scale, std::uint64_t version);
 
@@ -115,6 +122,9 @@ class OpenDelta {
   std::uint64_t newest_ = 0;
   Screen screen_;
   Weigher weigher_;
+  std::map<std::string, SizeLimit> recorded_;         // By the ledger, or on their way there.
+  std::map<std::string, SizeLimit::Piece> unvetted_;  // Each site's largest before Grant.
+  bool misjudged_ = false;
   StepCount step_count_;
   std::vector<Entry> round_;
   // The session and last_reset of each site whose last update was refused.

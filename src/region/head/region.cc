@@ -70,6 +70,7 @@ void Region::SetRun(const RunView& run, Instant now) {
   if (run.books != last.books) {
     mail_.SetBooks(*run.books);
     meter_.Recall(*run.books);
+    model_.Recall(*run.books);
   }
   if (run.constants != last.constants) membership_.Revise().SetConstants(*run.constants);
   if (run.quarantines != last.quarantines) ward_.SetLedger(run.quarantines);
@@ -91,9 +92,14 @@ RegionView Region::view(Instant now) const {
           .held = held(),
           .at_rest = rounds_.at_rest(now),
           .has_sites = !roster_.sites().empty(),
+          .all_quarantined =
+              !roster_.sites().empty() &&
+              std::ranges::all_of(roster_.sites(),
+                                  [](const auto& each) { return each.second.quarantined; }),
           .awaited = Awaited(),
           .promised = mail_.book().promised(),
           .newcomer = membership_.newcomer(),
+          .misjudged = model_.misjudged(),
           .unvouched = membership_.admission().unvouched(),
           .offered_constants = membership_.offered_constants(),
           .demand = subleases_.demand(),
@@ -279,7 +285,7 @@ void Region::RunRounds(Instant now) {
   for (const SiteId site : effects.credits) collector_.Credit(roster_.sites().at(site));
   const auto collect = [&](const std::vector<SiteId>& sites) {
     std::vector<SiteUpdate> updates = collector_.Collect(sites);
-    ward_.Hear(updates, mail_.book().granted() || run_.newest == 0 ? &mail_.books() : nullptr);
+    ward_.Hear(updates);
     return suspects_.Sift(sites, std::move(updates), now);
   };
   if (!effects.gather.empty()) Gather(collect(effects.gather), now);

@@ -55,6 +55,8 @@ class RegionalModel {
 
   // As in RegionalTier.
   void Grant(std::uint64_t incarnation) { delta_.Grant(incarnation); }
+  void Recall(const Books& books) { delta_.Recall(books); }
+  [[nodiscard]] bool misjudged() const { return delta_.misjudged(); }
   void SetNewest(std::uint64_t version) { delta_.SetNewest(version); }
   void Void(std::uint64_t before) { void_ = void_ || version_.number < before; }
   void SetMissedOutage(const MissedOutage& outage) { delta_.SetMissedOutage(outage); }

@@ -48,12 +48,11 @@ void Ward::SetLedger(std::shared_ptr<const Quarantines> ledger) {
   ListWishes();
 }
 
-void Ward::Hear(std::span<const SiteUpdate> updates, const Books* books) {
+void Ward::Hear(std::span<const SiteUpdate> updates) {
   for (const SiteUpdate& update : updates) {
     if (!update.squares.finite) continue;
     jury_.Hear(update.site, JoinPatches(update.squares.patches), static_cast<double>(update.steps),
-               static_cast<double>(update.tokens), 1 / update.step_s,
-               books != nullptr && books->AccountOf(update.site).applied_steps == 0);
+               static_cast<double>(update.tokens), 1 / update.step_s, update.loss);
   }
 }
 

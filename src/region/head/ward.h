@@ -23,8 +23,7 @@ class Ward {
 
   void SetLedger(std::shared_ptr<const Quarantines> ledger);
   void Hear(const ForeignWork& work) { jury_.Hear(work); }
-  // `books` is null while the hub's may be old.
-  void Hear(std::span<const SiteUpdate> updates, const Books* books);
+  void Hear(std::span<const SiteUpdate> updates);
   // Call once it has heard all of a round's updates.
   void Review();
 

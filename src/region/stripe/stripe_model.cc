@@ -1,10 +1,10 @@
 #include "region/stripe/stripe_model.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/convert.h"
-#include "numeric/kernels.h"
 
 namespace headwater::regional {
 namespace {
@@ -47,11 +47,8 @@ StripeModel::Done StripeModel::Run(const Work& work) {
   if (pass.kind() == Pass::GATHER) {
     vectors.Gather(work.updates);
   } else if (pass.kind() == Pass::FOLD) {
-    // The global tier will multiply the step by the gain in the end.
-    std::vector<float> decay(pass.decay().begin(), pass.decay().end());
-    Scale(1 / gain_, decay);
     done.model = std::make_shared<EncodedModel>(
-        vectors.Fold(work.updates, pass.gathered_weight(), decay, pass.thin()));
+        vectors.Fold(work.updates, pass.gathered_weight(), DecayOf(pass), pass.thin()));
   } else if (pass.kind() == Pass::COPY) {
     done.model = std::make_shared<EncodedModel>(
         vectors.EncodePublished(pass.portion(), std::max(1U, pass.portions())));
@@ -62,6 +59,29 @@ StripeModel::Done StripeModel::Run(const Work& work) {
     for (const Digest& shard : vectors.ShardDigests()) *done.report.add_shards() = ToProto(shard);
   }
   return done;
+}
+
+SealedDelta StripeModel::Seal(const SealOrder& order) {
+  sealed_ = order.sequence;
+  return vectors_.value().shared().Seal(order);
+}
+
+// The global tier will multiply the delta by the gain in the end. An outage, whose gain is 1, shows
+// only once the delta is long, so the next round then takes what the earlier ones left to the gain.
+std::vector<float> StripeModel::DecayOf(const proto::RegionPass& pass) {
+  const std::uint64_t sealed = std::max(sealed_.load(), pass.after_seal().sequence());
+  if (std::exchange(left_after_, sealed) != sealed) left_to_gain_.clear();
+  std::vector<float> decay(pass.decay().begin(), pass.decay().end());
+  decay.resize(std::max(decay.size(), left_to_gain_.size()));
+  left_to_gain_.resize(decay.size());
+  const float gain = gain_;
+  for (std::size_t tensor = 0; tensor < decay.size(); ++tensor) {
+    float& share = decay[tensor];
+    left_to_gain_[tensor] += share - share / gain;
+    share /= gain;
+    if (gain == 1) share -= (1 - share) * std::expm1(-std::exchange(left_to_gain_[tensor], 0));
+  }
+  return decay;
 }
 
 FirstWeights StripeModel::FirstWeightsOf(const Work& work) const {

@@ -36,7 +36,7 @@ class StripeModel {
   void Reset(const Layout& layout);
   void SetGain(float gain) { gain_ = gain; }
   // These require vectors, unless the work brings a layout or is NOTHING.
-  SealedDelta Seal(const SealOrder& order) { return vectors_.value().shared().Seal(order); }
+  SealedDelta Seal(const SealOrder& order);
   std::vector<Blob> TakeRest(const SealOrder& order) {
     return vectors_.value().shared().TakeRest(order);
   }
@@ -46,6 +46,7 @@ class StripeModel {
   Done Run(const Work& work);
 
  private:
+  std::vector<float> DecayOf(const proto::RegionPass& pass);
   [[nodiscard]] FirstWeights FirstWeightsOf(const Work& work) const;
 
   StripeId stripe_;
@@ -53,7 +54,10 @@ class StripeModel {
   Codec codec_;
   std::optional<PanelRule> rule_;
   std::atomic<float> gain_ = 1;
-  std::mutex making_;  // Prepare may run beside the other thread's Reset.
+  std::atomic<std::uint64_t> sealed_ = 0;  // The last delta's sequence.
+  std::vector<float> left_to_gain_;        // Of each tensor's decay,
+  std::uint64_t left_after_ = 0;           // since this delta was sealed.
+  std::mutex making_;                      // Prepare may run beside the other thread's Reset.
   std::optional<RegionalVectors> vectors_;
   std::string prepared_for_;  // A ModelSpec. Empty once the vectors may have been used.
 };

@@ -7,6 +7,7 @@ from unittest.mock import Mock
 import headwater
 import pytest
 import torch
+from backups import ShapedRun
 from headwater.pytorch.loans import address_of
 from headwater.pytorch.samples import spread_over
 from local_run import LocalRun, step_until
@@ -598,6 +599,18 @@ def test_a_mask_that_begins_after_joining_comes_near_zero_in_the_export(tmp_path
         step_until(
             lambda: loop.site.version.number >= 80,  # Versions, not steps, settle the jump to zero.
             lambda: loop.climb(1, after=lambda: loop.model["w"].mul_(mask)),
+        )
+        weights = abs(loop.finish()["w"])
+        assert weights[~mask].max() < 0.01 * weights[mask].min()
+
+
+def test_a_mask_that_begins_after_joining_is_exact_in_a_short_lossless_run(tmp_path):
+    mask = torch.arange(256) % 5 == 0
+    with ShapedRun(tmp_path / "run", "wan_bits = 32\nlan_bits = 32\nbeat = 0.1") as run:
+        loop = Climber(run)
+        step_until(
+            lambda: loop.site.version.number >= 4,
+            lambda: loop.climb(10, after=lambda: loop.model["w"].mul_(mask)),
         )
         weights = abs(loop.finish()["w"])
         assert weights[~mask].max() < 0.01 * weights[mask].min()

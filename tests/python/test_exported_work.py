@@ -1,0 +1,107 @@
+"""An export holds each applied step once, and its weight decay too."""
+
+import contextlib
+import math
+import random
+import re
+import signal
+import time
+
+import numpy as np
+import pytest
+from command import objects, output
+from headwater import ArraySite
+from local_run import PATIENCE_S, LocalRun, step_until
+
+LOSSLESS = "wan_bits = 32\nlan_bits = 32\nbeat = 0.1"
+
+
+def lossless_run(folder, regions, rule=""):
+    """Only the hub "voter" votes, and it has no sites. No work gets old enough for a discount."""
+    run = LocalRun(folder, f"{LOSSLESS}\n{rule}", regions=[*regions, "voter"], non_voters=regions)
+    file = folder / "cluster.toml"
+    file.write_text(file.read_text().replace("[promises]\n", "[promises]\nmax_staleness = 100\n"))
+    return run
+
+
+@contextlib.contextmanager
+def outage(hubs):
+    hubs["voter"].send_signal(signal.SIGSTOP)
+    yield
+    hubs["voter"].send_signal(signal.SIGCONT)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_one_region_exports_the_sum_of_its_steps_at_any_pace(tmp_path, seed):
+    dice, marks = random.Random(seed), np.zeros(12, np.float32)
+    made = np.zeros_like(marks)
+    run = lossless_run(tmp_path / "run", ["north"])
+    with run.served_apart() as hubs:
+        site = run.join(ArraySite, {"marks": marks})
+        events = dice.sample(["drain", "drain", "outage", "outage", *[""] * 7], 11)
+        for place, event in enumerate([*events, ""]):
+            step_s = dice.choice([0.002, 0.01, 0.04])
+            with outage(hubs) if event == "outage" else contextlib.nullcontext():
+                for _ in range(round((2 if event == "outage" else 0.4) / step_s)):
+                    marks[place] += 1e-3
+                    made[place] += 1e-3
+                    site.step(1)
+                    time.sleep(step_s)
+            if event == "drain":
+                output("drain", run.folder)
+                output("resume", run.folder)
+        site.leave(PATIENCE_S)
+        said = output("drain", run.folder)
+        assert (run.exported()["marks"] / made).tolist() == pytest.approx([1] * 12, abs=0.002)
+        [mean] = re.findall(r"Version (\d+) is the running mean", said)
+        assert 0 < run.exported(f"--version={mean}")["marks"][-1] < 0.9 * made[-1]
+
+
+class Decayer:
+    """Only its decay changes the tensor `idle`."""
+
+    def __init__(self, run, region):
+        self.arrays = {"w": np.zeros(1024, np.float32), "idle": np.full(128, 0.1, np.float32)}
+        self.site = run.join(ArraySite, self.arrays, region=region)
+
+    def step(self, decay=0.0):
+        for array in self.arrays.values():
+            array *= 1 - decay
+        self.arrays["w"] += 1e-3
+        self.site.step(1, decay=decay)
+
+
+def times_decayed(run, decayers, decay):
+    for each in decayers:
+        each.site.leave(PATIENCE_S)
+    return math.log(run.exported()["idle"].mean() / 0.1) / math.log(1 - decay)
+
+
+def test_the_decay_of_the_first_delta_acts_once_under_a_users_rule(tmp_path):
+    with lossless_run(tmp_path / "run", ["north"], "outer_rate = 2.0\nouter_momentum = 0.0") as run:
+        decayer = Decayer(run, "north")
+        decayer.step(0.01)
+        assert times_decayed(run, [decayer], 0.01) == pytest.approx(1, abs=0.02)
+
+
+def test_the_decay_of_an_outage_acts_once(tmp_path):
+    regions = ["north", "east", "south"]
+    run = lossless_run(tmp_path / "run", regions)
+    with run.served_apart() as hubs:
+        decayers = [Decayer(run, region) for region in regions]
+
+        def train(decay=0.0, step_s=0.03):
+            for each in decayers:
+                each.step(decay)
+            time.sleep(step_s)
+
+        step_until(lambda: decayers[0].site.version.number >= 12, train)
+        with outage(hubs):
+            # These fill the deltas that are still sealed as usual.
+            for _ in range(20):
+                train()
+            for step in range(600):
+                train(0.001 if step < 200 else 0, 0.003)
+        acted = times_decayed(run, decayers, 0.001) / 200
+        assert any(entry["outage"] for entry in objects("ledger", run.folder) if entry["version"])
+        assert acted == pytest.approx(1, abs=0.05)
