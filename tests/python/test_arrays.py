@@ -286,7 +286,7 @@ def test_a_step_reports_the_weight_decay_of_each_array(run):
     # The region may not hold the acknowledged version yet when the next site joins.
     late = run.join(ArraySite, arrays, buffers=["mean"])
     deadline = time.monotonic() + PATIENCE_S
-    while late.progress.tokens == 0 and time.monotonic() < deadline:
+    while late.progress.tokens < 4 and time.monotonic() < deadline:
         time.sleep(0.02)
     assert late.progress.tokens == 4
 
