@@ -60,13 +60,18 @@ class Weighing : public testing::Test {
     return Next();
   }
 
+  Coordinator::Effects Tick() {
+    now_ += 100ms;
+    for (RegionId region = 0; region < kRegions; ++region) Report(region);
+    Coordinator::Effects effects = leader_->Advance(true, now_);
+    if (!effects.agendas.empty()) agenda_ = effects.agendas.back().second;
+    return effects;
+  }
+
   // The next version.
   proto::Manifest Next() {
     for (int tick = 0; tick < 1000; ++tick) {
-      now_ += 100ms;
-      for (RegionId region = 0; region < kRegions; ++region) Report(region);
-      Coordinator::Effects effects = leader_->Advance(true, now_);
-      if (!effects.agendas.empty()) agenda_ = effects.agendas.back().second;
+      Coordinator::Effects effects = Tick();
       if (!effects.proposal) continue;
       Append(*effects.proposal);
       for (const proto::Judgement& judgement : effects.proposal->judgements()) {
@@ -152,6 +157,14 @@ TEST_F(Weighing, ANewLeaderKnowsThatARegionsPastWasProven) {
     Seal(2);
     ASSERT_THAT(SharesOf(Next()), testing::Each(kThird)) << version;
   }
+}
+
+TEST_F(Weighing, ANewLeaderRulesOutNoClosingVersionBeforeItHasHeardTheHubs) {
+  Elect();
+  silent_until_ = {{1, now_ + 500ms}, {2, now_ + 500ms}};
+  EXPECT_TRUE(Tick().agendas.at(0).second.closing());
+  Usual();
+  EXPECT_FALSE(agenda_.closing());
 }
 
 TEST_F(Weighing, ANewLeaderLeavesRoomForRegionsThatWorkAndHaveYetToDeliver) {

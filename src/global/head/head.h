@@ -78,7 +78,8 @@ class Head : private AgreementHost {
   [[nodiscard]] Intake intake() const { return contributor_->intake(); }
   [[nodiscard]] bool at_rest() const { return contributor_->at_rest(); }
   [[nodiscard]] bool unclosed() const { return contributor_->unclosed(); }
-  [[nodiscard]] bool closing_is_due() const { return agenda_.closing(); }
+  // Or may be, since the leader has yet to say.
+  [[nodiscard]] bool closing_is_due() const { return agenda_.closing() || !HasLeadersAgenda(); }
   // As Agreement::Vouch.
   Status Vouch();
   Result<bool> BeginRun() { return agreement_.BeginRun(); }

@@ -128,7 +128,8 @@ class Coordinator {
   std::vector<DeltaId> late_;
   double step_bytes_per_bit_ = 0;
   proto::Drift drift_;
-  Closing closing_ = Closing::kNotDue;
+  // Until it has heard the hubs, a new leader must not tell readers that sites still train.
+  Closing closing_ = Closing::kAfterLastWork;
 
   Terms terms_;  // As agendas of this revision have them.
   std::uint64_t revision_ = 1;
