@@ -3,6 +3,8 @@
 **The problem.** One site of nine with flipped gradients kept its share, and raised the final loss from 1.72 to 1.78. One with random gradients
 was never named, and was credited in full. Their updates have the usual size, so [the size limit](one-bad-site.md) sees nothing.
 
+The rules of this page still struck sound sites, and [have since changed](sound-evidence.md).
+
 ## The obvious rule strikes sound sites
 
 We meant to strike a site that steadily disagrees with peers who agree among themselves. Before building that, we had real hubs dump 4,096 values of each update.

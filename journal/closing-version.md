@@ -56,3 +56,33 @@ owes one. If every such hub has crashed, [the leader closes without deltas](bugs
 The first closing of a 50-step run gave 3.056 where the copy of the rule gave 2.847. Its last version held one step, so its momentum was
 near 1, and the same M was suddenly worth a third more. Every version of odd length had always jolted the prediction like that. The
 constants now follow a running mean of the versions' lengths.
+
+## Always closing on the prediction
+
+The choice above left [nine tenths of a long run's last steps](bugs/drained-export-lacks-last-work.md) out of its export, though `leave` had confirmed them. Every run now closes on its prediction, and `drain` names the version before.
+[A carry](bugs/constants-revalue-work.md) came with it. These are from `bench/run rule`'s jobs, with one seed. "Sites" is the mean loss of two sites' own final models.
+
+| Job | The export before | Now | The version before it | Sites |
+|---|---|---|---|---|
+| `transformer`, decayed | 1.817 | 1.819 | 1.826 | 1.819 |
+| `window`, decayed | 1.911 | 1.914 | 1.921 | 1.914 |
+| `four-texts`, decayed | 2.369 | 2.350 | 2.358 | 2.351 |
+| `mixture`, decayed | 1.684 | 1.678 | 1.688 | 1.678 |
+| `rare-words`, decayed | 0.304 | 0.310 | 0.321 | 0.310 |
+| `own-words`, decayed | 0.062 | 0.066 | 0.081 | 0.068 |
+| `transformer`, constant rate | 1.816 | 1.853 | 1.820 | 1.888 |
+| `window`, constant rate | 1.906 | 1.965 | 1.907 | 2.003 |
+| `curves`, constant rate | 4.8e-5 | 2.9e-4 | 5.0e-5 | 5.0e-4 |
+| **`fine-tuning`, two sites, 300 steps at a constant rate** | 2.310 | 2.399 | 2.303 | 2.386 |
+| **`curves`, constant rate, 24 steps a version** | 9.9e-5 | 7.8e-4 | 1.1e-4 | 5.6e-4 |
+| **`curves`, decayed, 200 steps a version** | 4.2e-4 | 5.2e-4 | 6.4e-3 | 6.7e-5 |
+| **`bowl`, decayed, 200 steps a version** | 0.086 | 0.24 | 1.23 | 0.0022 |
+
+In the bold rows the export is clearly worse than both the old one and the sites' models. The last two are [the open bug of long versions](bugs/long-versions-end-worse.md).
+
+| Also tried | Result |
+|---|---|
+| Weigh the closing's rests by the lead, as the noise that they cancel was | No better in `curves`, and 12% to 22% better in the worst bowls |
+| Keep M through a closing, and let the next version's carry go back to the running mean | With a drain every 304 steps, `transformer` ends at 1.819 in place of 1.822, and `window` at 1.773 in place of 1.766. Undrained, they end at 1.819 and 1.764. Later versions would also hold less of the confirmed work than the closing did |
+
+So a drain costs about 0.0005, and M is simply cleared.

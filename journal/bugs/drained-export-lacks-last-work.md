@@ -1,4 +1,4 @@
-# The export of a long run holds little of its last steps (the rule's nature)
+# The export of a long run held little of its last steps
 
 **Found by** an independent test of the model in the hubs. After 1,300 steps at a constant rate and a drain, the export held 0.08 of the last 20 steps, whose receipts all said applied.
 
@@ -27,4 +27,9 @@ Two more ways were tried, on runs of 1,300 steps at a constant rate, in virtual 
 **Choosing by how well the regions' last 20 steps agree.** Their correlation was 0.42 to 0.63 after a last phase on new data, and 0.11 to 0.30 in most other runs. But it was 0.55 with 12 sites in a region and
 0.90 to 0.95 with a momentum of 0.98, and there the mean was better by 0.06 to 0.10. A run of one region has no such number.
 
-**Test.** `Limits.TheExportOfALongRunHoldsATenthOfItsLastSteps`. [The manual](../../docs/concepts.md#what-to-expect-of-the-rule) states this as a property of the rule.
+**Fix.** For a time we called this the rule's nature, and pinned it with a test. But confirmed steps belong in the export. [Every run now closes on its prediction](../closing-version.md#always-closing-on-the-prediction), which deletes six thresholds.
+`drain` names the version before, which has the running mean.
+
+**Tests.** `Limits.TheExportOfALongRunHoldsItsLastSteps` and `test_one_region_exports_the_sum_of_its_steps_at_any_pace`.
+
+**Cost.** After a constant rate, the export's loss is 2% to 4% higher in language models, and six times in a curve fit.

@@ -1,4 +1,4 @@
-# Steps at a rate of zero made a quiet job's export worse (partly the rule's nature)
+# Steps at a rate of zero made a quiet job's export worse
 
 **Found by** a rerun of an earlier independent test of training.
 
@@ -33,4 +33,5 @@ Language models stay level: `window` ends at 1.921 and `transformer` at 1.825, b
 
 **Tests.** `Beat.SpendsItsStretchOnBitsWhileTheStepsRunOut` and `UpdateRuleTest.StepsAtARateOfZeroLeaveLessLossThanFewBitsHadBeforeThem`.
 
-**What stays.** A run that fixes its `beat` or `wan_bits` below 4 bits a value gets no more bits. [The manual](../../docs/concepts.md#what-to-expect-of-the-rule) states this as a property of the rule.
+**What stays.** A run that fixes its `beat` or `wan_bits` below 4 bits a value gets no more bits. Idle steps no longer raise its loss, but only because [every export is now the prediction](drained-export-lacks-last-work.md), and has that error from the start.
+`UpdateRuleTest.StepsAtARateOfZeroKeepTheLossAtTheFastestBeat` is back, and passes.

@@ -1,4 +1,4 @@
-# With little noise and long versions, the export is worse than one site's model (the rule's nature)
+# With little noise and long versions, the export is worse than one site's model (open)
 
 **Found by** [the project's own trials](../rule-safety.md). At 200 steps a version, a bowl's sites end at a loss of 0.0018, and its export at 0.80.
 
@@ -27,4 +27,8 @@ A bowl of only three versions already closed that way, and ends at 0.0049.
 Plain averaging with no hold, once the alignment is under -0.05, took the bowl from 0.090 to 0.0049 but `curves` from 0.0019 to 0.0026. With an own share of 0.7 it also fired for a language model
 at a constant rate, whose loss rose from 1.98 to 2.11.
 
-**Test.** `Limits.AFewLongVersionsOnIdleLinksReachTheBottomOfABowl`. For fewer bits there is no test. [The manual](../../docs/concepts.md#what-to-expect-of-the-rule) states this as a property of the rule.
+**Since then,** every run closes on the prediction, and [a carry](constants-revalue-work.md) keeps that still. The bowl got better at 150 and 180 steps a version, and about 3 times worse from 200 on. There the last change of the constants had happened to take back some overshoot.
+
+Closing on the regions' own models is still not built. They hold the last deltas only at `own_share`, so the export would lack confirmed steps again.
+
+**Tests.** `Limits.AFewLongVersionsOnIdleLinksReachTheBottomOfABowl`. `Limits.KnownBugLongVersionsReachTheBottomOfABowl` is expected to fail.

@@ -1,4 +1,4 @@
-# A wrong sign that begins late can escape the quarantine (open)
+# A wrong sign that begins late can escape the quarantine (open without a reported loss, and for slow sites)
 
 **Found by** a trial of the manual. `examples/gpt` ran in regions of 3, 1 and 1 sites, and one lone site negated its gradients from about step 100.
 
@@ -27,6 +27,8 @@ Sites that ran freely also had shares of up to 0.67 in single stints, which rais
 **What we tried.** With the mirror's bar at 0.8 times, replays found the first five flips, and struck none of 50 sound runs. A sound site was first struck at 0.5 times.
 So we lowered the bar to -0.55 for a share of a third. It found none of three new flips, so we took that back: it spent the sound sites' margin, and still couldn't be relied on.
 
-**Not fixed.** The site's own loss would tell the two apart, but the jury uses no reported loss. A course of over 0.9 is another sign, but garbage has 0.84, and we haven't measured other data in large batches.
+**Fix.** The jury now [heeds the site's reported loss](../sound-evidence.md#a-wrong-sign). It found 6 of 7 new flips, whole regions too, and released none. It missed the slow site's.
 
-**Tests.** `Jury.KnownBug*` are expected to fail.
+**Cost.** A site that reports no loss is no longer quarantined for its sign.
+
+**Tests.** `Jury.AFlippedSiteThatRunsOffAtOnceIsFound` and the two after it. `Jury.KnownBugAFlippedSiteThatReportsNoLossIsFound` is expected to fail.
