@@ -54,6 +54,8 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [loss-after-faults](loss-after-faults.md) | Whose loss jumps after a cut or a crash: the versions', or the sites' |
 | [one-bad-site](one-bad-site.md) | Limiting work that is far larger than its peers' |
 | [broken-members](broken-members.md) | Telling a broken site from one with other data, and quarantines |
+| [sound-evidence](sound-evidence.md) | Quarantines only on evidence that sound data does not give |
+| [lasting-verdicts](lasting-verdicts.md) | Limits that outlast pauses and restarts |
 | [miscounts](miscounts.md) | A site that claims far too many tokens or steps |
 | [fates-and-books](fates-and-books.md) | Each update's final fate, each site's tokens, and whole updates |
 | [only-a-verdict-confirms](only-a-verdict-confirms.md) | Why `leave` always waits, and for how long |
