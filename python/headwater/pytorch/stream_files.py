@@ -79,12 +79,16 @@ def _kind_of(part: object) -> str:
     return type(part).__name__.removesuffix("Iterable").removesuffix("Examples")
 
 
-def _unshuffled(shard: Any) -> Any:
-    """A shard has parts of its own, so this leaves its stream as it is."""
-    for part in _parts_of(shard):
-        if _kind_of(part) == "BufferShuffled":
-            part.buffer_size = 1
-    return shard
+def _unshuffled(part: Any) -> Any:
+    """For a shard, which has parts of its own. So this leaves its stream as it is."""
+    if _kind_of(part) in SHUFFLES:
+        return _unshuffled(part.ex_iterable)
+    held = vars(part)
+    for name in held.keys() & {"_ex_iterable", "ex_iterable"}:
+        held[name] = _unshuffled(held[name])
+    if "ex_iterables" in held:
+        held["ex_iterables"] = [*map(_unshuffled, held["ex_iterables"])]
+    return part
 
 
 def _count_rows(shard: Any) -> int:
