@@ -165,6 +165,21 @@ TEST(FailedSamples, EveryLoopEndsAndOnlyBadSamplesFailThoughSomeSitesAreBroken) 
   }
 }
 
+TEST(FailedSamples, ASingleRefusalAtTheEndOfTheDataMakesNoShortBatch) {
+  LeasedRun run({});
+  LeasedRun::Site& site =
+      run.AddSite(0, 0.1, {.sets = {{.name = "web", .size = 24, .block = 24}}, .batch = 8});
+  int tries = 0;
+  site.trouble = [&](const DataSample& sample) {
+    EXPECT_EQ(site.trained % 8, 0U);
+    // Each step asks twice.
+    return sample.index == 7 && tries++ < 2 ? Trouble::kSpoils : Trouble::kNone;
+  };
+  ASSERT_TRUE(run.Finish(60));
+  EXPECT_GT(site.trained, 24U);
+  EXPECT_EQ(run.positions().sets()[0].PassesDone(), 1U);
+}
+
 TEST(FailedSamples, AFileThatSpoilsEachUpdateFails) {
   LeasedRun run({});
   AddStream(run, 0, 1).trouble = [](const DataSample& file) {

@@ -184,8 +184,13 @@ void Stock::FailSpoiledLongBatches() {
 void Stock::TrySuspects() {
   if (suspects_.empty() || first_clean_update_ == UINT64_MAX) return;
   data::Places in_hand = Used();
-  for (const auto& [key, set] : sets_) data::Add({{key, set.unused}}, in_hand);
-  for (const auto& [key, places] : suspects_.NextTrial(in_hand)) sets_.at(key).PutFirst(places);
+  std::uint64_t batch = 1;
+  for (const auto& [key, set] : sets_) {
+    data::Add({{key, set.unused}}, in_hand);
+    batch = std::max(batch, set.batch);
+  }
+  for (const auto& [key, places] : suspects_.NextTrial(in_hand, batch))
+    sets_.at(key).PutFirst(places);
 }
 
 void Stock::OnStep(bool has_tokens) {

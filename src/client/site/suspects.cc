@@ -37,11 +37,14 @@ Suspects::Group Suspects::OnSpoiled(const data::Places& places) {
     // Among others it must fail twice, since any of those may be bad too.
     if (trial_is_last_ && (others.empty() || tried == accused_)) {
       culprit = std::move(tried);
+      halves_ = false;
     } else {
+      halves_ = true;
       if (trial_is_last_) accused_ = tried;
       groups_.push_front(std::move(tried));
     }
   } else if (groups_.size() == kMostGroups && !was_sound) {
+    halves_ = false;
     trial_.clear();
     groups_.pop_front();
   }
@@ -54,16 +57,18 @@ void Suspects::Forget(std::uint64_t key) {
   trial_.erase(key);
 }
 
-Suspects::Group Suspects::NextTrial(const data::Places& in_hand) {
+Suspects::Group Suspects::NextTrial(const data::Places& in_hand, std::uint64_t batch) {
   if (!Within(trial_, in_hand).empty()) return {};
   trial_.clear();
-  while (!groups_.empty() && groups_.front().empty()) groups_.pop_front();
+  for (; !groups_.empty() && groups_.front().empty(); groups_.pop_front()) halves_ = false;
   if (groups_.empty()) return {};
   Group& group = groups_.front();
   std::uint64_t count = 0;
   for (const auto& [key, ranges] : group) count += ranges.count();
   trial_is_last_ = count == 1;
-  for (std::uint64_t left = (count + 1) / 2; left > 0;) {
+  const std::uint64_t half =
+      count > batch ? std::max<std::uint64_t>(1, count / batch / 2) * batch : (count + 1) / 2;
+  for (std::uint64_t left = halves_ ? half : count; left > 0;) {
     auto& [key, ranges] = *group.begin();
     left -= (trial_[key] = ranges.TakeLowest(left)).count();
     if (ranges.empty()) group.erase(group.begin());

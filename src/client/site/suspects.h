@@ -1,5 +1,6 @@
-// Finds the sample that spoils an update. The update's places stay at the site, and are tried half
-// at a time, until a single one has spoiled an update by itself. A pure state machine.
+// Finds the sample that spoils an update. The update's places stay at the site, and are tried once
+// more. If that fails too, they are tried half at a time, until a single one has spoiled an update
+// by itself. A pure state machine.
 #pragma once
 
 #include <cstdint>
@@ -19,8 +20,9 @@ class Suspects {
   void OnApplied() { site_is_sound_ = true; }
   void Forget(std::uint64_t key);
 
-  // The places to try next, unless the last ones are still among those `in_hand`.
-  Group NextTrial(const data::Places& in_hand);
+  // The places to try next, unless the last ones are still among those `in_hand`. They fill whole
+  // batches for as long as they can.
+  Group NextTrial(const data::Places& in_hand, std::uint64_t batch);
 
   [[nodiscard]] bool empty() const { return groups_.empty(); }
   [[nodiscard]] data::Ranges TrialOf(std::uint64_t key) const {
@@ -32,7 +34,8 @@ class Suspects {
   std::deque<Group> groups_;  // One for each update. The trial is a part of the first.
   Group trial_;
   bool trial_is_last_ = false;  // It was all that its group had left.
-  Group accused_;               // It has failed as such.
+  bool halves_ = false;         // The first group is what is left of a trial that has failed.
+  Group accused_;               // It has failed as the last of its group.
   bool site_is_sound_ = false;  // Work was applied since the last spoiled update.
 };
 
