@@ -116,8 +116,9 @@ std::string AsText(std::uint32_t number, const data::SetPositions& set) {
   if (!set.failed.empty())
     text += "  A pass is done once its failed samples are trained or barred\n";
   if (!set.barred_samples.empty()) {
-    text += fmt::format("  barred in every pass: {}. They count as done once sites pass them\n",
-                        set.barred_samples.count());
+    text += fmt::format(
+        "  barred in every pass: {}. They count as done or skipped once sites pass them\n",
+        set.barred_samples.count());
   }
   return text;
 }

@@ -237,7 +237,7 @@ void LeasedRun::Seal(std::uint32_t region) {
   for (const auto& [connection, place] : hub.roster->places()) {
     Site& site = *connections_.at(connection);
     site.stock.OnFate(1, site.updates, was_applied);
-    if (site.steps == 0 || hub.is_drained) continue;
+    if (site.steps == 0 || hub.is_drained || !site.is_seated) continue;
     const auto places = site.stock.OnSeal(++site.updates);
     if (std::exchange(site.is_spoiled, false)) {
       hub.subleases->OnSettled({.sources = {{site.session}}, .refusal = "spoiled"});

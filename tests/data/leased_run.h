@@ -40,7 +40,8 @@ class LeasedRun {
     double step_s = 0;
     Stock stock{session};
     Mixture mixture;
-    bool pauses = false;  // Its loop does, while its heartbeats go on.
+    bool pauses = false;    // Its loop does, while its heartbeats go on.
+    bool is_seated = true;  // Otherwise it reaches only its hub's head.
     // With these, each sample is a file, and a step trains a row of each open one.
     std::function<std::uint64_t(std::uint64_t file)> rows_of;
     std::size_t at_once = 1;

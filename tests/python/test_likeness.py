@@ -63,7 +63,7 @@ def test_large_whole_numbers_and_precise_ones_count_exactly(run):
 
 
 def test_a_second_set_of_one_name_and_size_is_remarked_on(run, caplog):
-    assert sets_after(run, [1, 2, 3], [3, 2, 1]) == 2
+    assert sets_after(run, [1, 2, 3], [1, 2, 4]) == 2
     assert caplog.text.count('already has a data set "data"') == 1
 
 
@@ -71,6 +71,12 @@ def test_likeness_is_the_same_in_every_release():
     outline, sketch = Data.of([{"x": np.arange(n) / 3, "y": n / 7} for n in range(9)]).likeness
     assert outline.hex() == "5346f79b52e00dcb482f14913e935c20"
     assert sketch[:2] == pytest.approx((-267479365134.26, -1402360556884.01), abs=0.1)
+
+
+def test_rows_in_another_order_are_the_same_set(run):
+    sets = sets_after(run, [1, 2, 3], [3, 2, 1])
+    with known_bug("sites would need each other's order"):
+        assert sets == 1
 
 
 def test_large_sets_that_differ_in_one_row_are_two_sets(run):
