@@ -70,6 +70,50 @@ TEST(Recovery, KnownBugARebootedReplicaInABareMajorityVotesWithNoOperator) {
   KnownBug([&] { EXPECT_TRUE(cluster[1].voting()); });
 }
 
+// Each time, hubs 1 and 2 are just as they would be if hub 0 had failed before it proposed.
+TEST(Recovery, KnownBugAnOldDiskThatPassesForCurrentLosesNoVersion) {
+  enum class Disguise { kWrongWord, kOldRuntimeFolder, kSecondOldDisk };
+  using enum Disguise;
+  for (const Disguise disguise : {kWrongWord, kOldRuntimeFolder, kSecondOldDisk}) {
+    ScriptedCluster cluster(3, 3);
+    cluster.Boot();
+    const std::array old{cluster.hub(0).disk, cluster.hub(1).disk};
+    cluster.Stop(2);
+    cluster.Propose(0, 7);
+    cluster.Run(1);
+    ASSERT_THAT(cluster.Names(1), ElementsAre(7));
+    for (const RegionId region : {0, 1}) cluster.Stop(region);
+    cluster.Run(1);
+    for (const RegionId region : {0, 1}) cluster.hub(region).disk = old.at(region);
+    if (disguise == kSecondOldDisk) cluster.Start(0, DiskTrust::kMaybeOld);
+    cluster.Start(1, disguise == kOldRuntimeFolder ? DiskTrust::kCurrent : DiskTrust::kMaybeOld);
+    cluster.Start(2, DiskTrust::kCurrent);
+    cluster.Run(5);
+    ASSERT_TRUE(disguise != kWrongWord || cluster[1].Vouch(cluster.now()).ok());
+    cluster.Run(10);
+    KnownBug([&] { EXPECT_FALSE(cluster[2].leader() && cluster.Names(2).empty()); });
+  }
+}
+
+TEST(Recovery, OldDisksBeyondTheLimitLoseNothingThatAnyHubStillHolds) {
+  ScriptedCluster cluster(4, 3);
+  cluster.Boot();
+  const std::array old{cluster.hub(0).disk, cluster.hub(1).disk, cluster.hub(2).disk};
+  cluster.Propose(0, 7);
+  cluster.Run(1);
+  for (const RegionId region : {0, 1, 2, 3}) cluster.Stop(region);
+  cluster.Run(1);
+  for (const RegionId region : {0, 1, 2}) {
+    cluster.hub(region).disk = old.at(region);
+    cluster.Start(region, DiskTrust::kMaybeOld);
+  }
+  cluster.Run(30);
+  EXPECT_FALSE(cluster[0].leader());
+  cluster.Start(3, DiskTrust::kMaybeOld);
+  cluster.Run(10);
+  EXPECT_THAT(cluster.Names(cluster[0].leader().value()), ElementsAre(7));
+}
+
 TEST(Recovery, NoWordIsTakenForADiskThatIsKnownToBeEmptyOrOld) {
   ScriptedCluster cluster(3, 3);
   cluster.Boot();

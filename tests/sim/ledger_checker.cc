@@ -16,11 +16,8 @@ LedgerChecker::LedgerChecker(World& world, Rebuilds rebuilds)
 void LedgerChecker::OnBoot(HostId host) {
   const RegionId region = world_.RegionOf(host);
   const bool proven = world_.machine(host).disk.journal.trust == DiskTrust::kCurrent;
-  // One that was demoted may not know it yet, and recover as a voter does.
-  const auto voted_in = [region](const Voters& voters) { return voters.has(region); };
-  if (!proven && std::ranges::none_of(world_.voter_sets(), voted_in))
-    shown_[region] = chosen_.size();
-  seen_[host] = {.shown = shown_[region]};
+  const bool relies = !proven && !world_.quorum().VoterIdOf(region);
+  seen_[host] = {.shown = shown_[region], .chosen_before = relies ? chosen_.size() : 0};
 }
 
 void LedgerChecker::Take(const proto::Manifest& manifest) {
@@ -68,6 +65,9 @@ void LedgerChecker::Check(HostId host) {
   seen.ballot = agreement.ballot();
   if (agreement.recovered()) {
     World::Require(size >= seen.shown, "a recovered hub lacks a manifest that it had shown");
+    // One that hasn't heard of its demotion takes an operator's word, which is as good as a stamp.
+    World::Require(size >= seen.chosen_before || machine.vouched,
+                   "a recovered hub without a vote lacks a manifest from before its start");
     seen.shown = size;
     std::uint64_t& shown = shown_[world_.RegionOf(host)];
     shown = std::max(shown, size);

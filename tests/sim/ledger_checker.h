@@ -31,7 +31,8 @@ class LedgerChecker {
   struct Seen {
     std::uint64_t size = 0;
     std::uint64_t ballot = 0;
-    std::uint64_t shown = 0;  // Its ledger must be this long once it has recovered.
+    std::uint64_t shown = 0;          // Its ledger must be this long once it has recovered.
+    std::uint64_t chosen_before = 0;  // Likewise, if it has no vote and can't prove its disk.
   };
 
   void Take(const proto::Manifest& manifest);

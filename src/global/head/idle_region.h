@@ -6,7 +6,7 @@
 namespace headwater {
 
 // It is never held, so it is never asked to close a delta or to move.
-class IdleRegion final : public RegionalTier {
+class IdleRegion : public RegionalTier {
  public:
   void SetRun(const RunView& /*run*/) override {}
   [[nodiscard]] RegionView view() const override { return {}; }
