@@ -319,7 +319,7 @@ The simulator caught 71, but six of those only after seed 1,400 or by a single s
 | `vote-against-a-promise` | Misses it in the suite's 3,000 seeds. Seed 3956 catches it, and only as a lack of progress | A new unit test catches it |
 | `tenure-is-lost-with-the-process` | Didn't catch it in several minutes | A new unit test catches it |
 | `vote-before-the-tenure-is-known` | Likewise | A unit test already caught it |
-| `a-head-hands-in-work-under-another-incarnation-than-it-promised` | Likewise | Open: no test is known to catch it |
+| `a-head-hands-in-work-under-another-incarnation-than-it-promised` | Likewise | `EarlyWork.IsDroppedIfItsIncarnationWentToAnotherProcess` catches it |
 
 The search for the last one found two seeds of `--kind sites --spares` that the sound build fails: [3444](bugs/replaced-head-begins-a-shift.md) and [697](bugs/ranks-hear-two-refusals.md).
 Of its seeds 101 to 700, only 697 fails. Seeds 101 to 400 of `--kind data --spares` pass.
@@ -339,7 +339,7 @@ A second reader found these checks weaker. Their repairs have had no second read
 | The lab's `slow_sites_kept` | Any site's absence, while its receipts spoke of a quarantine | Only a site that the scenario had broken is excused. A forged record shows it |
 | The ledger's fuzzer | It never parsed an entry back | It compares `at` with the manifest, beside the bytes |
 | The tests of splits | 600 s for a launch | 240 s again |
-| The simulator's durability, under `--voters` only | A rebooted hub that once voted must hold what it had shown, and not every chosen entry | Still so |
+| The simulator's durability, under `--voters` only | A rebooted hub that once voted must hold what it had shown, and not every chosen entry | Strict again. Only a demoted hub that was vouched for is excused, as one with its stamp is |
 
 ## Made strict again after 0.3.0: the lab and the codecs
 

@@ -67,7 +67,7 @@ Without `--voters`, 450 seeds of agreement send the same messages at the same ti
 
 ## What remains
 
-- If spares take over in several regions while one change is open, each must take over again in the new set. That is as bad as takeovers at one moment, and may wait for the named machines.
+- A spare that takes over while a change is open must recover again in the new set. [Several can stop the run](bugs/open-change-undoes-takeovers.md).
 - Between a promotion and the demotion of a dead voter, three of four must work. One manifest could swap them, and the ledger allows it, but the commands don't offer it.
 
 ## Why the two-heads machinery stays

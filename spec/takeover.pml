@@ -77,6 +77,10 @@ inline hear(hearer, speaker) {
     head[hearer].epochs[x] = MAX(head[hearer].epochs[x], head[speaker].epochs[x]);
     head[hearer].tenures[x] = MAX(head[hearer].tenures[x], head[speaker].tenures[x])
   }
+#ifdef INHERIT_TENURE
+  /* Rule: a disk gets another machine's tenure by no other way than a claim, even without spares. */
+  head[hearer].tenure = head[hearer].tenures[hearer % N];
+#endif
   head[hearer].vouched = head[hearer].vouched && head[hearer].tenure >= head[hearer].tenures[hearer % N];
   if
   :: head[hearer].epochs[hearer % N] > head[hearer].epoch -> begin_round(hearer, stopped)

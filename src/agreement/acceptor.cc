@@ -73,6 +73,7 @@ void Acceptor::BeginAgain() {
   const bool forgot_nothing =
       record_.recovered() && record_.doubtful_index() < seating.changed_at[record_.changes()];
   const bool of_other_machine = SeatedElsewhere();
+  unseated_ = of_other_machine && !TookOverDuringChange();
   proto::AcceptorRecord next;
   next.set_changes(changes_);
   next.set_promised(changes_ * kBallotsPerSet);
@@ -99,8 +100,17 @@ bool Acceptor::SeatedElsewhere() const {
   if (!ledger_.seating().seats.contains(self_)) return false;
   const MachineId machine = ledger_.seating().seats.at(self_);
   if (machine_) return machine != *machine_;
-  return machine != 0 &&
-         (record_.epoch() != record_.tenure() || machine != MachineOfEpoch(record_.tenure()));
+  return machine != 0 && machine != MachineOfEpoch(record_.tenure());
+}
+
+// The named machine may not know that, and vote at once. So this disk still counts as empty.
+bool Acceptor::TookOverDuringChange() const {
+  const Result<proto::Manifest> change = ledger_.Read(ledger_.seating().changed_at.back());
+  return change.ok() && record_.changes() + 1 == changes_ &&
+         std::ranges::any_of(change->voters(), [this](const proto::Seat& seat) {
+           return seat.region() == self_ &&
+                  record_.epoch() > std::max<std::uint64_t>(seat.tenure(), kFirstEpoch);
+         });
 }
 
 VoterId Acceptor::voter_id() const {

@@ -91,8 +91,8 @@ class Acceptor {
   // Call whenever the ledger may have grown, before any role acts. Returns whether it has other
   // voters now. Then all promises, votes, epochs and tenures have begun again.
   bool FollowVoters();
-  // Whether the last change named another machine of this region.
-  [[nodiscard]] bool SeatedElsewhere() const;
+  // Whether the last change named a machine that had replaced this one.
+  [[nodiscard]] bool unseated() const { return unseated_; }
   // Why this build can't take the next entry, which is chosen. Empty unless that is known.
   [[nodiscard]] const std::string& outdated() const { return outdated_; }
   // These three are as in Ledger.
@@ -105,6 +105,9 @@ class Acceptor {
  private:
   void Load(const JournalContents& contents);
   void BeginAgain();
+  // These two require the record from before the last change.
+  [[nodiscard]] bool SeatedElsewhere() const;
+  [[nodiscard]] bool TookOverDuringChange() const;
   void RaiseTenure(VoterId voter_id, std::uint64_t tenure);
   void Write(bool whole);
   void Stamp(Message& message) const;
@@ -124,6 +127,7 @@ class Acceptor {
   proto::Manifest voted_;
   std::string outdated_;
   bool unsaved_ = false;
+  bool unseated_ = false;
 };
 
 }  // namespace headwater::paxos

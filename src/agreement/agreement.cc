@@ -272,6 +272,7 @@ proto::Manifest Agreement::ChangeTo(const Voters& voters,
     const bool settled = id && tenure != 0 && tenure == acceptor.newest_epoch(*id);
     proto::Seat& seat = *manifest.add_voters();
     seat.set_region(region);
+    seat.set_tenure(tenure);
     seat.set_machine(settled || !heads.contains(region) ? paxos::MachineOfEpoch(tenure)
                                                         : heads.at(region));
   }

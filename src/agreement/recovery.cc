@@ -41,7 +41,7 @@ Recovery::Recovery(Acceptor& acceptor, DiskTrust trust, std::optional<MachineId>
 }
 
 void Recovery::OnVotersChanged(bool has_served) {
-  if (acceptor_.SeatedElsewhere() && stage_ != Stage::kLearning && (announced_ || has_served))
+  if (acceptor_.unseated() && stage_ != Stage::kLearning && (announced_ || has_served))
     displaced_ = true;
   intact_ = acceptor_.voter();
   announced_ = vouched_ = false;
@@ -72,7 +72,8 @@ void Recovery::TakeEpoch(std::uint64_t epoch) {
 
 void Recovery::Announce() {
   announced_ = true;
-  TakeEpoch(EpochAfter(acceptor_.newest_epoch(acceptor_.voter_id()), machine_));
+  const auto claimant = ClaimsTenure() ? std::optional(machine_.value_or(0)) : std::nullopt;
+  TakeEpoch(EpochAfter(acceptor_.newest_epoch(acceptor_.voter_id()), claimant));
   acceptor_.Edit().set_recovered(false);
   acceptor_.Save();
   Begin(Stage::kAnnouncing);
@@ -111,7 +112,7 @@ void Recovery::NoticeOwnPast(bool has_served) {
 bool Recovery::NoticeLostTenure() {
   const std::uint64_t newest = acceptor_.newest_tenure(acceptor_.voter_id());
   if (newest <= acceptor_.record().tenure()) return false;
-  if (!machine_) {
+  if (!machine_ && MachineOfEpoch(newest) == MachineOfEpoch(acceptor_.record().tenure())) {
     acceptor_.Edit().set_tenure(newest);  // The region no longer has spares.
     return false;
   }
@@ -250,7 +251,7 @@ void Recovery::TryToAdopt() {
     acceptor_.SetVote(inherited);
     acceptor_.Edit().set_doubtful_index(manifest.index());
     if (acceptor_.voted().voters().empty()) acceptor_.Edit().clear_emptied();
-    return machine_ ? ClaimTenure() : Finish();
+    return ClaimsTenure() ? ClaimTenure() : Finish();
   }
 }
 
@@ -327,6 +328,11 @@ void Recovery::InspectOwnDisk() {
   }
 }
 
+// In a region that no longer has spares, the last tenure may still be another machine's.
+bool Recovery::ClaimsTenure() const {
+  return machine_ || acceptor_.record().tenure() < acceptor_.newest_tenure(acceptor_.voter_id());
+}
+
 // A claim must outlive the disk that makes it.
 bool Recovery::DiscountsOwnDisk() const { return stage_ == Stage::kClaiming && !vouched_; }
 
@@ -366,7 +372,7 @@ DiskCount Recovery::Count(std::span<const Report> reports) const {
 
 std::uint32_t Recovery::Shortfall(const DiskCount& count) const {
   const Quorum& quorum = acceptor_.quorum();
-  if (stage_ == Stage::kClaiming) return quorum.ClaimShortfall(count);
+  if (stage_ == Stage::kClaiming && machine_) return quorum.ClaimShortfall(count);
   const std::uint32_t usual = quorum.Shortfall(count);
   // In every round, or two new heads would vouch for each other, and neither old one would know.
   return machine_ ? std::max(usual, quorum.TenureShortfall(count)) : usual;

@@ -73,6 +73,7 @@ class Recovery {
   void Finish();
   void Poll();
 
+  [[nodiscard]] bool ClaimsTenure() const;
   [[nodiscard]] bool DiscountsOwnDisk() const;
   [[nodiscard]] Disk DiskOf(VoterId voter_id) const;
   // Leaves out the superseded.

@@ -64,6 +64,8 @@ class VoterChangerTest : public testing::Test {
     AppendVersion(ledger_);
     for (proto::Report& report : reports_) {
       report.set_nonce(1);
+      report.set_ballot(1);
+      report.set_voting(true);
       report.set_current(true);
       report.set_whole_at(ledger_.size());
     }
@@ -85,10 +87,13 @@ class VoterChangerTest : public testing::Test {
     Duration held{};
     for (const Instant end = now_ + duration; now_ < end; now_ += 100ms) {
       for (RegionId region = 0; region < reports_.size(); ++region) {
+        if (dead_.contains(region)) continue;
+        reports_[region].set_revision(revision_);
         reports_[region].set_serial(reports_[region].serial() + 1);
         roster_.Take(region, reports_[region], now_);
       }
-      changer_.Review(cut_is_open, /*version_s=*/1, now_);
+      if (changer_.Review(cut_is_open, /*version_s=*/1, revision_, now_)) ++revision_;
+      was_due_ = was_due_ || changer_.due();
       if (changer_.holds_cuts()) held += 100ms;
     }
     return ToSeconds(held) / ToSeconds(duration);
@@ -99,7 +104,10 @@ class VoterChangerTest : public testing::Test {
   Ledger ledger_;
   Instant now_{1h};
   HubRoster roster_{config_, now_};
-  VoterChanger changer_{config_, ledger_, roster_};
+  VoterChanger changer_{config_, ledger_, roster_, 1};
+  std::uint64_t revision_ = 1;
+  std::set<RegionId> dead_;
+  bool was_due_ = false;
 };
 
 TEST_F(VoterChangerTest, AChangeFollowsTheOpenCutsAndNamesTheNewcomersMachine) {
@@ -129,6 +137,16 @@ TEST_F(VoterChangerTest, VersionsWaitOnlyBrieflyForAMajorityToHoldTheNewest) {
   EXPECT_THAT(changer_.waits_for(0), HasSubstr("these don't: b, c"));
   EXPECT_LT(Run(100s), 0.25);
   reports_[1].set_whole_at(ledger_.size());
+  Run();
+  EXPECT_TRUE(changer_.due());
+}
+
+TEST_F(VoterChangerTest, NoChangeCountsOnAHubThatDiedJustBeforeTheWish) {
+  Run(1s, /*cut_is_open=*/true);
+  dead_ = {2, 3};
+  Run(60s);
+  EXPECT_FALSE(was_due_);
+  dead_ = {2};
   Run();
   EXPECT_TRUE(changer_.due());
 }

@@ -9,6 +9,8 @@
 namespace headwater::sim {
 namespace {
 
+constexpr Duration kWishLasts = std::chrono::seconds(5);
+
 void Store(Disk& disk, const PayloadId& id) {
   disk.stripes[0][id.name] = {.id = id, .sealed = SealedPayload{}};
 }
@@ -45,7 +47,7 @@ class BareHub : public Process, private AgreementHost {
   void OnTick() override {
     Holds(nullptr);
     agreement_.OnTick(world_.now());
-    if (agreement_.can_propose() && wish_) ProposeChange(*wish_);
+    if (agreement_.can_propose() && wish_ && world_.now() < wish_ends_) ProposeChange(*wish_);
     if (agreement_.can_propose() && world_.random().Chance(propose_chance_)) Propose();
   }
 
@@ -53,7 +55,10 @@ class BareHub : public Process, private AgreementHost {
   void Vouch() override { std::ignore = agreement_.Vouch(world_.now()); }
 
   void BeginRun() override { std::ignore = agreement_.BeginRun(); }
-  void WishVoters(const proto::VoterWish& wish) override { wish_ = wish; }
+  void WishVoters(const proto::VoterWish& wish) override {
+    wish_ = wish;
+    wish_ends_ = world_.now() + kWishLasts;
+  }
 
   bool Leave() override {
     const std::vector<RegionId>& replicas = world_.quorum().replicas();
@@ -186,6 +191,7 @@ class BareHub : public Process, private AgreementHost {
   Agreement agreement_;
   PayloadChain chain_;
   std::optional<proto::VoterWish> wish_;
+  Instant wish_ends_;
   std::size_t held_ = 0;  // The disk has the payloads of this many versions, from the first.
   std::array<Instant, 2> fetch_at_;  // For the ledger's payloads, and for a proposal's.
 };

@@ -109,6 +109,11 @@ void RunSeed(ClusterMaker make, std::uint64_t seed, const Options& options) {
   if (options.voters) {
     nemesis.ReturnFormerVoters();
     RequireProgress(world, *cluster, "no progress after former voters returned on old disks");
+    const std::vector<RegionId> dead = nemesis.ChangeAsHubsDie();
+    RequireProgress(world, *cluster, "a change of voters counted on dead hubs", nullptr,
+                    /*bare_majority=*/true);
+    nemesis.Revive(dead);
+    RequireProgress(world, *cluster, "no progress after hubs had missed a change");
   }
   if (nemesis.KillMinority()) {
     RequireProgress(world, *cluster, "no progress with a bare majority", nullptr,

@@ -29,6 +29,10 @@ class Nemesis {
   bool KillMinority();
   // With no faults: goes on until each of the first voters has been demoted, and then stops.
   void FinishChanges();
+  // With no faults: kills all voters but the leader's bare majority, and at once asks for a change.
+  // Returns the dead.
+  std::vector<RegionId> ChangeAsHubsDie();
+  void Revive(const std::vector<RegionId>& regions);
   // With no faults: promotes living hubs and demotes the dead, as far as there are any to promote.
   void ReplaceDeadVoters();
   // With no faults: the first voters that have lost their votes get disks from their time back, and

@@ -128,6 +128,28 @@ void Nemesis::ChangeNow(RegionId region) {
   World::Require(world_.RunUntil(kTimeToChange, changed), "a dead voter can't be replaced");
 }
 
+std::vector<RegionId> Nemesis::ChangeAsHubsDie() {
+  std::vector<RegionId> dead = world_.quorum().replicas();
+  std::erase_if(dead, [this](RegionId region) {
+    return world_.holder(region).process->agreement().leading();
+  });
+  random_.Shuffle(dead);
+  const RegionId demoted = dead.back();
+  dead.resize(world_.quorum().size() - world_.quorum().majority());
+  for (const RegionId region : dead) {
+    world_.Trace(region, "== dies just before a change");
+    for (const HostId host : world_.HostsOf(region)) world_.Kill(host);
+  }
+  const bool allowed = world_.quorum().size() > kFewestVoters;
+  for (RegionId asked = 0; allowed && asked < world_.regions(); ++asked) AskToChange(demoted);
+  world_.RunUntil(kTimeToForget / 2, [] { return false; });
+  return dead;
+}
+
+void Nemesis::Revive(const std::vector<RegionId>& regions) {
+  for (const RegionId region : regions) Boot(world_.region(region).holder);
+}
+
 void Nemesis::ReplaceDeadVoters() {
   for (const RegionId dead : world_.voter_sets().back().list()) {
     if (world_.holder(dead).process) continue;

@@ -73,7 +73,7 @@ Coordinator::Effects Coordinator::Advance(bool can_propose, Instant now) {
     WatchCuts(now);
     MindClosing(now);
     policy_.Review(Facts(), now);
-    if (changer_.Review(!cuts_.empty(), policy_.version_s(), now)) ++revision_;
+    if (changer_.Review(!cuts_.empty(), policy_.version_s(), revision_, now)) ++revision_;
     if (!leavers_.handing_over() && restore_ == RestoreStage::kNone && !changer_.holds_cuts())
       CutIfDue(now);
     ListLateDeltas();

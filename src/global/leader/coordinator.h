@@ -112,7 +112,7 @@ class Coordinator {
   Leavers leavers_;
   Closer closer_{ledger_, roster_};
   FirstVersion first_;
-  VoterChanger changer_{config_, ledger_, roster_};
+  VoterChanger changer_{config_, ledger_, roster_, ballot_};
   Historian historian_{config_, ledger_, roster_};
   RestoreStage restore_ = RestoreStage::kNone;  // Meanwhile no cut can know its version.
   Instant restore_began_;

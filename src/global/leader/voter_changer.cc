@@ -20,9 +20,11 @@ std::uint32_t MachineOf(const proto::Report& report) {
   return static_cast<std::uint32_t>((report.nonce() - 1) % (1U << kMachineBits));
 }
 
+bool CanVote(const proto::Report& report) { return !report.disk_failing(); }
+
 }  // namespace
 
-bool VoterChanger::Review(bool cut_is_open, double version_s, Instant now) {
+bool VoterChanger::Review(bool cut_is_open, double version_s, std::uint64_t revision, Instant now) {
   const proto::VoterWish* next = nullptr;
   std::map<RegionId, std::string> obstacles;
   for (RegionId hub = 0; hub < roster_.size(); ++hub) {
@@ -40,10 +42,13 @@ bool VoterChanger::Review(bool cut_is_open, double version_s, Instant now) {
   if (!holds_cuts_ || cut_is_open) moved_at_ = now;
   holds_cuts_ = next != nullptr;
   due_.reset();
-  if (next != nullptr && !cut_is_open && Obstacle(*next, Lag::kNone).empty()) due_ = Grant(*next);
+  const bool ready = next != nullptr && !cut_is_open && Obstacle(*next, Lag::kNone).empty();
+  const bool asks = ready && !asked_after_;
+  asked_after_ = ready ? std::optional(asked_after_.value_or(revision)) : std::nullopt;
+  if (ready && Answered(*next)) due_ = Grant(*next);
   const Duration patience = kLeastPatience + FromSeconds(2 * version_s);
   if (now >= moved_at_ + patience) rests_until_ = now + kRestPerPatience * patience;
-  return std::exchange(obstacles_, obstacles) != obstacles;
+  return std::exchange(obstacles_, obstacles) != obstacles || asks;
 }
 
 std::string VoterChanger::waits_for(RegionId hub) const {
@@ -78,9 +83,22 @@ std::string VoterChanger::Obstacle(const proto::VoterWish& wish, Lag lag) const 
   const Voters voters = config_.voters().Toggled(wish.region());
   std::vector<RegionId> unready = voters.list();
   std::erase_if(unready, [&](RegionId region) { return Ready(region, lag); });
-  if (voters.size() - unready.size() >= voters.majority()) return "";
+  if (voters.size() - unready.size() >= voters.majority())
+    return roster_.MajorityHas(CanVote) ? ""
+                                        : "a majority of the present voters must be able to vote";
   return fmt::format("{} of the {} new voters {}, and these don't: {}", voters.majority(),
                      voters.size(), kMust, RegionNames(config_, unready));
+}
+
+bool VoterChanger::Answered(const proto::VoterWish& wish) const {
+  const auto answers = [this](const proto::Report& report) {
+    return CanVote(report) && report.ballot() == ballot_ && report.revision() > asked_after_;
+  };
+  const Voters voters = config_.voters().Toggled(wish.region());
+  return roster_.MajorityHas(answers) && std::ranges::count_if(voters.list(), [&](RegionId region) {
+                                           return Ready(region, Lag::kNone) &&
+                                                  answers(roster_.report(region));
+                                         }) >= voters.majority();
 }
 
 VoterChange VoterChanger::Grant(const proto::VoterWish& wish) const {

@@ -1,5 +1,6 @@
 // The leader's part in a change of voters. A majority of the new voters must hold the newest
-// version, so the leader makes no more cuts until they do.
+// version, so the leader makes no more cuts until they do. They must also have answered since: the
+// new voters may not bear a loss that the old ones would, and a dead hub seems live for a while.
 #pragma once
 
 #include <map>
@@ -19,11 +20,12 @@ struct VoterChange {
 // It lives for one ballot, and so for one set of voters.
 class VoterChanger {
  public:
-  VoterChanger(const ClusterConfig& config, const Ledger& ledger, const HubRoster& roster)
-      : config_(config), ledger_(ledger), roster_(roster) {}
+  VoterChanger(const ClusterConfig& config, const Ledger& ledger, const HubRoster& roster,
+               Ballot ballot)
+      : config_(config), ledger_(ledger), roster_(roster), ballot_(ballot) {}
 
-  // Requires a version. Returns whether waits_for() has changed.
-  bool Review(bool cut_is_open, double version_s, Instant now);
+  // Requires a version. Returns whether the agenda needs a revision after this one.
+  bool Review(bool cut_is_open, double version_s, std::uint64_t revision, Instant now);
 
   [[nodiscard]] bool holds_cuts() const { return holds_cuts_; }
   // What may be proposed now.
@@ -37,14 +39,18 @@ class VoterChanger {
   // Whether the hub could vote, holds the pinned versions, and lags no more than that.
   [[nodiscard]] bool Ready(RegionId region, Lag lag) const;
   [[nodiscard]] std::string Obstacle(const proto::VoterWish& wish, Lag lag) const;
+  // Whether enough of the old and the new voters have answered the last question.
+  [[nodiscard]] bool Answered(const proto::VoterWish& wish) const;
   [[nodiscard]] VoterChange Grant(const proto::VoterWish& wish) const;
 
   const ClusterConfig& config_;
   const Ledger& ledger_;
   const HubRoster& roster_;
+  Ballot ballot_;
   bool holds_cuts_ = false;
-  Instant moved_at_;     // When versions were last free to go on.
-  Instant rests_until_;  // After a wait in vain.
+  Instant moved_at_;                          // When versions were last free to go on.
+  Instant rests_until_;                       // After a wait in vain.
+  std::optional<std::uint64_t> asked_after_;  // A revision. Set while nothing else is in the way.
   std::optional<VoterChange> due_;
   std::map<RegionId, std::string> obstacles_;
 };
