@@ -462,6 +462,7 @@ proto::Agenda Coordinator::MakeAgenda(RegionId to, Instant now) const {
   agenda.set_voters_wait_for(changer_.waits_for(to));
   for (const OpenCut& cut : cuts_) *agenda.add_cuts() = cut.cut();
   if (roster_.agreed()) *agenda.mutable_agreed() = ToProto(*roster_.agreed());
+  agenda.set_closing(closing_ != Closing::kNotDue);
   if (terms_.owners.empty() || to >= terms_.hubs.size()) return agenda;
 
   agenda.set_next_version(next_version());
@@ -481,7 +482,6 @@ proto::Agenda Coordinator::MakeAgenda(RegionId to, Instant now) const {
   }
   agenda.set_bits(terms_.hubs[to].delta_bits);
   agenda.set_half_feedback(terms_.half_feedback);
-  agenda.set_closing(closing_ != Closing::kNotDue);
   if (const std::optional<float> pace = sharer_.PaceOf(to)) agenda.set_pace(*pace);
   agenda.set_off_beat(off_beat);
   agenda.set_streams(terms_.hubs[to].streams);
