@@ -67,7 +67,9 @@ def test_a_reboot_takes_nothing_of_an_applied_delta(tmp_path):
         weights = np.zeros(VALUES, np.float32)
         site = run.join(ArraySite, {"w": weights})
         weights += change
-        step_until(lambda: site.version.number >= 3, busy_step(site, weights, where=IS_BUSY))
+        for version in (1, 2, 3):  # The noise would grow with more busy steps.
+            busy_step(site, weights, where=IS_BUSY)()
+            step_until(lambda due=version: site.version.number >= due, lambda: site.step(1))
         hubs["north"].kill()
         hubs["north"].wait()
         site.close()
@@ -76,7 +78,7 @@ def test_a_reboot_takes_nothing_of_an_applied_delta(tmp_path):
         site = run.join(ArraySite, {"w": weights})
         step_until(lambda: site.version.number >= 8, lambda: site.step(1))
         site.leave(PATIENCE_S)
-        assert times_in(run.exported()["w"], change) == pytest.approx(1, abs=0.3)
+        assert times_in(run.exported()["w"], change) == pytest.approx(1, abs=0.05)
 
 
 def test_an_applied_delta_counts_once_after_all_hubs_have_crashed(tmp_path):
@@ -121,3 +123,22 @@ def test_a_small_change_in_a_busy_block_is_in_its_own_version(tmp_path, wan_bits
         weights += change
         step_until(lambda: site.version.number >= 1, busy_step(site, weights, where=IS_BUSY))
         assert times_in(step_of(run, 1), change) == pytest.approx(1, abs=0.12)
+
+
+def test_with_no_settings_every_step_is_in_the_model_after_a_clean_stop_of_three_voters(tmp_path):
+    """Most tests that predict weights have plain averaging, no noise, one voter and a large S."""
+    steps = np.random.default_rng(2).standard_normal((24, VALUES), np.float32)
+    with LocalRun(tmp_path / "run", "", regions=["north", "south", "west"]) as run:
+        weights = np.zeros(VALUES, np.float32)
+        site = run.join(ArraySite, {"w": weights})
+        for version, some in enumerate(np.split(steps, 4), 1):
+            for step in some:
+                weights += step
+                site.step(1)
+            step_until(lambda due=version: site.version.number >= due, lambda: site.step(1))
+        site.leave(PATIENCE_S)
+        run.stop()
+        run.start()
+        exported = load_file(run.export("west", options=["--timeout-s=100"]))["w"]
+    times = np.linalg.lstsq(steps.T, exported)[0]
+    assert times == pytest.approx(1, abs=0.02)
