@@ -116,6 +116,8 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [finite-versions](finite-versions.md) | Why no version is infinite |
 | [history](history.md) | Keeping old versions, and going back to one |
 | [backups](backups.md) | Backing up a live run, starting from a backup, and rewinding |
+| [run-ids](run-ids.md) | What tells apart runs that share a name, an authority and a backup |
+| [nothing-owed](nothing-owed.md) | What "ready" and exit code 0 mean |
 
 ## Clients and models
 

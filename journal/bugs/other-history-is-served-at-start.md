@@ -13,4 +13,15 @@ and the hub stopped a moment later. It was the same for a replica and for a hub 
 
 **Cost.** After a restart, rounds go on at the next heartbeat, or after the election if this hub led. A hub that is cut off waits 3 s, and its sites train alone meanwhile.
 
-**What is left.** A hub that is cut off can't know, and must keep its region training.
+## A hub that is cut off
+
+**Found by** an independent test of earlier leads. The voters were formatted again, and a region without a vote kept its disk. It started during a cut, and gave a new site weights of 7 where the run's were -3.
+
+**Cause.** Only the machines that were formatted knew of the new start.
+
+**Fix.** `headwater init DIR --again` gives the new start [an id](../run-ids.md), and a machine with that file refuses its old disk with no help from others.
+
+**Test.** `test_no_disk_is_served_once_the_run_has_been_started_over`.
+
+**What no fix can reach.** Take a cut-off hub with an old disk and the old cluster file. In one case the run goes on behind the cut, and in the other it was started over. The hub has the same files and hears the same silence in both,
+and in the first it must keep its region training.

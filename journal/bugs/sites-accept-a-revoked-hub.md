@@ -1,4 +1,4 @@
-# Sites accepted a revoked hub (a contract)
+# Sites accepted a revoked hub, and a cut-off hub admits a revoked site (open)
 
 **Found by** the project, which had stated it as a limit.
 
@@ -17,10 +17,10 @@ would outgrow the file's limit, so a rank now adds only the lines that the file 
 **Test.** `test_a_site_refuses_a_revoked_hub` and `test_a_revoked_hub_tells_its_sites_until_it_has_a_new_credential`.
 
 **What no fix can reach.** A site that has heard from neither its hub nor the operator since can't know. Nor can a hub that is cut off, which admits a holder who was revoked
-meanwhile; refusing its sites would break the promise that a cut-off region trains on. `revoke` fails and names that hub. Credentials of the first release were issued
-without an end, and giving them one would stop running jobs: `revoke --older` ends them.
-`test_a_hub_that_is_cut_off_admits_no_holder_who_was_revoked_meanwhile` and `TrustTest.KnownBugACredentialOfTheFirstReleaseEndsToo` show these two, and are expected to fail.
+meanwhile; refusing its sites would break the promise that a cut-off region trains on. `revoke` fails and names that hub.
+Take two runs with the same cut, in one of which the operator revokes a site. The hub receives the same bytes in both, so it either admits the site in both, or stops a sound region in the other.
+`test_a_hub_that_is_cut_off_admits_no_holder_who_was_revoked_meanwhile` shows this, and is expected to fail.
 
 **Cost.** A site leaves its own hub while that has only a revoked credential, and trains alone until it has a new one.
 
-**Closed in 0.3.0 as [a contract](../contracts.md).** A hub that is cut off can't hear of a revocation, and credentials of 0.1.0 are renewed. The tests that were expected to fail are deleted.
+Release 0.3.0 called this [a contract](../contracts.md), and had deleted the test. [Credentials without an end](credentials-without-an-end.md) are now refused.

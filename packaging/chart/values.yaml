@@ -9,7 +9,7 @@ regions: []
 # An eviction is a reboot. With fewer voters, one eviction during another outage stops the run.
 leastVoters: 5
 
-# The Secret with each region's hub-REGION.pem. The default is the release's name.
+# The Secret with each region's hub-REGION.pem, and any credentials/revoked. The default is the release's name.
 secret: ""
 # A claim with what `init --from` or `--from-backup` wrote beside the cluster file. Every pod reads it.
 startClaim: ""

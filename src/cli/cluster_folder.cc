@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/try.h"
+#include "client/reader/open_reader.h"
 
 namespace headwater {
 
@@ -107,7 +108,11 @@ Path ClusterFolder::BestCredential(RegionId region) const {
 Result<TlsContext> ClusterFolder::TlsFor(RegionId region) const {
   const auto tls = TlsContext::Load(BestCredential(region));
   HW_TRY(tls);
-  return tls->Expecting(config.regions[region].name);
+  return TlsFor(region, *tls);
+}
+
+TlsContext ClusterFolder::TlsFor(RegionId region, const TlsContext& holder) const {
+  return holder.Expecting(config.regions[region].name).InBranch(config.branch());
 }
 
 std::vector<Path> ClusterFolder::CredentialFiles() const {
@@ -174,8 +179,10 @@ std::string ClusterFolder::SiteAddresses(RegionId region) const {
 }
 
 Result<std::unique_ptr<Reader>> ClusterFolder::Connect(RegionId region, double timeout_s) const {
-  return Reader::Open({SiteAddresses(region), BestCredential(region)},
-                      std::chrono::ceil<std::chrono::milliseconds>(FromSeconds(timeout_s)));
+  const Result<TlsContext> tls = TlsFor(region);
+  HW_TRY(tls);
+  return OpenReader(*tls, SiteAddresses(region),
+                    std::chrono::ceil<std::chrono::milliseconds>(FromSeconds(timeout_s)));
 }
 
 }  // namespace headwater

@@ -36,6 +36,7 @@ struct ClusterFolder {
   [[nodiscard]] Path BestCredential(RegionId region) const;
   // That credential, for dialing that hub and no other.
   [[nodiscard]] Result<TlsContext> TlsFor(RegionId region) const;
+  [[nodiscard]] TlsContext TlsFor(RegionId region, const TlsContext& holder) const;
   // All but the authority, in order.
   [[nodiscard]] std::vector<Path> CredentialFiles() const;
   // `chosen`, unless it is empty.

@@ -10,6 +10,7 @@
 #include "cli/output.h"
 #include "monitor/diagnosis.h"
 #include "monitor/summary.h"
+#include "net/protocols.h"
 #include "proto/site.pb.h"
 
 namespace headwater {
@@ -66,7 +67,7 @@ HubFinder::HubFinder(const ClusterFolder& cluster, const std::vector<RegionId>& 
     if (!holder && !loaded.contains(credential))
       loaded.emplace(credential, TlsContext::Load(credential));
     Result<TlsContext> tls = holder ? *holder : loaded.at(credential);
-    if (tls.ok()) tls = tls->Expecting(cluster.config.regions[region].name);
+    if (tls.ok()) tls = cluster.TlsFor(region, *tls);
     const std::vector<MachineConfig>& machines = cluster.config.regions[region].machines;
     for (const MachineConfig& machine : machines) {
       lines_.push_back({region, &machine == machines.data(), machine.site_address, tls});
@@ -192,7 +193,9 @@ Error HubFinder::Failure(const ClusterFolder& cluster, std::string what) const {
       what += fmt::format("\n  {}: {}", cluster.config.regions[id].name, Printable(trouble));
     }
   }
-  return {ErrorCode::kUnavailable, std::move(what)};
+  const bool replaced = std::ranges::all_of(
+      lines_, [](const Line& line) { return line.error.ends_with(kOtherBranch); });
+  return {replaced ? ErrorCode::kRefused : ErrorCode::kUnavailable, std::move(what)};
 }
 
 std::string HubFinder::Trouble(RegionId region) const {

@@ -7,6 +7,7 @@
 #include <regex>
 #include <set>
 
+#include "base/digest.h"
 #include "base/try.h"
 #include "config/least_budget.h"
 #include "config/toml_section.h"
@@ -17,7 +18,6 @@ namespace {
 using toml_input::Mistake;
 using toml_input::Section;
 
-constexpr std::size_t kMaxFileBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxKeyDots = 10'000;
 constexpr std::size_t kMaxNameBytes = 63;
 constexpr std::size_t kMaxAddressBytes = 260;
@@ -39,6 +39,22 @@ void Set(Field& field, const std::optional<T>& value) {
 }
 
 std::string NameRule() { return fmt::format("a quoted name of {}", kNameRule); }
+
+void ReadIdentity(const Section& top, ClusterConfig& config) {
+  config.run = top.Require<std::string>("run", NameRule(), IsName);
+  Set(config.id,
+      top.Get<std::string>("id", "the 32 hex digits that `headwater init` wrote", IsDigest));
+  Set(config.revoked,
+      top.Get<std::string>("revoked", "the text that `headwater init --credentials-from` wrote",
+                           [](const std::string& /*text*/) { return true; }));
+  const toml::node* earlier = top.Find("earlier_runs");
+  if (earlier == nullptr) return;
+  if (const toml::array* ids = earlier->as_array()) {
+    for (const toml::node& id : *ids) config.earlier_runs.push_back(id.value_or(std::string()));
+  }
+  if (!earlier->is_array() || !std::ranges::all_of(config.earlier_runs, IsDigest))
+    top.Refuse("earlier_runs", "the list that `headwater init --from-backup` wrote");
+}
 
 void ReadPromises(const toml::table& table, Mistake& mistake, ClusterConfig& config) {
   const Section section(table, "[promises]", mistake, {"max_staleness", "silence_s"});
@@ -268,6 +284,8 @@ Status CheckDottedKeys(std::string_view text, const std::string& file) {
 
 }  // namespace
 
+std::string ClusterConfig::mark() const { return DigestOf(AsBytes(run + ' ' + branch())).Hex(); }
+
 std::vector<MachineId> SearchOrder(std::uint32_t stripe, std::uint32_t stripes,
                                    std::size_t machines) {
   std::vector<MachineId> order{stripe};
@@ -295,8 +313,9 @@ Result<ClusterConfig> ParseClusterConfig(std::string_view text, const std::strin
   }
   ClusterConfig config;
   const Section top(table, "the top level", mistake,
-                    {"run", "first_weights", "backup", "promises", "hub", "region"});
-  config.run = top.Require<std::string>("run", NameRule(), IsName);
+                    {"run", "id", "earlier_runs", "revoked", "first_weights", "backup", "promises",
+                     "hub", "region"});
+  ReadIdentity(top, config);
   Set(config.first_weights,
       top.Get<std::string>("first_weights", "the 32 hex digits that `headwater init --from` wrote",
                            IsDigest));
@@ -307,6 +326,7 @@ Result<ClusterConfig> ParseClusterConfig(std::string_view text, const std::strin
   ReadHub(top.Table("hub"), mistake, config);
   ReadRegions(top, mistake, config);
   if (mistake.error) return *mistake.error;
+  config.text = text;
   return config;
 }
 
@@ -317,9 +337,9 @@ Result<std::string> ReadClusterText(const std::filesystem::path& file) {
     return Error{ErrorCode::kNotFound, fmt::format("can't read {}: {}; `headwater init` writes one",
                                                    file.string(), failure.message())};
   }
-  if (size > kMaxFileBytes) {
+  if (size > kMaxClusterFileBytes) {
     return Error{ErrorCode::kInvalid, fmt::format("{} has {} bytes; a cluster file may have {}",
-                                                  file.string(), size, kMaxFileBytes)};
+                                                  file.string(), size, kMaxClusterFileBytes)};
   }
   std::string text(size, '\0');
   if (!std::ifstream(file).read(text.data(), std::ssize(text))) {

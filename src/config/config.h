@@ -21,6 +21,7 @@ inline constexpr std::uint32_t kMaxRegions = 64;  // Removed ones count.
 inline constexpr std::uint32_t kMaxStripes = 64;
 inline constexpr std::uint32_t kMaxSpares = 64;
 inline constexpr std::uint32_t kMaxHistory = 100;
+inline constexpr std::size_t kMaxClusterFileBytes = std::size_t{1} << 20;
 
 // Each address is "host:port".
 struct MachineConfig {
@@ -76,6 +77,12 @@ enum class BeatKind { kAdaptive, kFastest, kFixed };
 
 struct ClusterConfig {
   std::string run;  // Names the run, in its credentials and on its disks.
+  // Random, for a run that may share its name and authority with another. Otherwise empty.
+  std::string id;
+  // The marks of the runs whose backups led to this one.
+  std::vector<std::string> earlier_runs;
+  // What had been revoked when this run took over its credentials, as in net/revocations.h.
+  std::string revoked;
   std::vector<RegionConfig> regions;
   // The digest of the file that version 0 must be. Empty if a site gives version 0.
   std::string first_weights;
@@ -111,6 +118,13 @@ struct ClusterConfig {
   std::uint32_t stripes = 1;  // K.
   // How long a stripe may have no live machine before a spare takes it.
   Duration takeover = std::chrono::seconds(2);
+
+  std::string text;  // Of the file.
+
+  // Tells apart the runs that have one authority. Empty in the first of them.
+  [[nodiscard]] std::string branch() const { return backup + id; }
+  // Names the run in its sites' saved states.
+  [[nodiscard]] std::string mark() const;
 
   [[nodiscard]] std::vector<RegionId> replicas() const {
     std::vector<RegionId> out;

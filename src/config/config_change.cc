@@ -14,6 +14,8 @@ using Words = std::vector<std::string>;
 
 std::string ForbiddenChange(const ClusterConfig& running, const ClusterConfig& wanted) {
   if (wanted.run != running.run) return "run can't change";
+  if (wanted.backup != running.backup) return "backup can't change, so this is another run's file";
+  if (wanted.id != running.id) return "id can't change, so this is another run's file";
   if (wanted.stripes != running.stripes) return "stripes can't change";
   for (RegionId id = 0; id < running.regions.size(); ++id) {
     const RegionConfig& before = running.regions[id];
@@ -123,6 +125,7 @@ ConfigChange ChangeConfig(const ClusterConfig& running, const ClusterConfig& wan
     change.refused = forbidden + "; none of the file is taken until that is put right";
     return change;
   }
+  change.config.text = wanted.text;
   change.config.regions = wanted.regions;
   change.config.regions[self].machines = running.regions[self].machines;
   Words taken;

@@ -92,20 +92,24 @@ class Machine final : public Hub {
     HubStatus status = host_ != nullptr ? host_->status() : MachineStatusOf(options_, *peers_);
     if (host_ == nullptr) status.waiting_for = life_.waiting_for();
     status.credentials = credentials;
+    status.restocking = peers_->restocking();
     NoteMachineTroubles(DiskFailure(), status);
     status.host_troubles = {DescriptorShortage(), BackgroundLog::Trouble()};
     std::erase(status.host_troubles, "");
     return status;
   }
 
-  bool Leave() override {
-    Handle(&LifeCycle::OnLeave, peers_->lending(), Clock::now());
-    return Over();
+  std::optional<Status> Leave() override {
+    const Lending lending = peers_->lending();
+    Handle(&LifeCycle::OnLeave, lending, Clock::now());
+    const std::scoped_lock lock(mutex_);
+    if (lending == Lending::kUnderWay) ++lent_.parcel_bytes;
+    return life_.over() ? std::optional(life_.outcome()) : std::nullopt;
   }
 
   Motion motion() override {
     const std::scoped_lock lock(mutex_);
-    return host_ != nullptr ? host_->motion() : Motion();
+    return host_ != nullptr ? host_->motion() : lent_;
   }
 
  private:
@@ -141,13 +145,17 @@ class Machine final : public Hub {
   void Run() {
     for (; !Over(); std::this_thread::sleep_for(kPoll)) {
       ShowConfig();
+      if (const std::uint64_t failures = files_->failures();
+          std::exchange(disk_failures_, failures) != failures)
+        peers_->OnDiskFailed();
       Handle(&LifeCycle::OnTick,
              LifeCycle::Facts{.stint = peers_->stint(),
                               .start = peers_->start(),
                               .on_disk = {disk_.claim(), disk_.start()},
                               .outlived = peers_->outlived(),
                               .offered = peers_->has_offer(),
-                              .conflict = peers_->conflict()},
+                              .conflict = peers_->conflict(),
+                              .nameless_copy = HasNamelessCopy()},
              Clock::now());
       if (gathering_) {
         Handle(&LifeCycle::OnGathered, Gather(*gathering_));
@@ -156,6 +164,11 @@ class Machine final : public Hub {
       }
     }
     Do(LifeCycle::Close());
+  }
+
+  // A disk with a record passes for one that has been told who is revoked.
+  [[nodiscard]] bool HasNamelessCopy() const {
+    return disk_.nameless() && peers_->copy_orders().keep.any() && !options_.tls.in_doubt();
   }
 
   // On a thread of its own, since any other may hang on the disk.
@@ -330,6 +343,7 @@ class Machine final : public Hub {
   std::unique_ptr<Monitor> monitor_;
   std::optional<Gathering> gathering_;
   std::unique_ptr<SparePort> spare_port_;
+  std::uint64_t disk_failures_ = 0;
   Instant show_files_at_;
   std::shared_ptr<const ClusterConfig> shown_config_;
 
@@ -339,6 +353,7 @@ class Machine final : public Hub {
                    .replaceable = Replaceable(options_),
                    .takeover = options_.config.takeover,
                    .disk = options_.data_dir.string()}};
+  Motion lent_;
   std::unique_ptr<StripeHost> host_;  // Only `thread_` changes it, and may read it with no lock.
   std::shared_mutex
       askers_;  // Keeps the host alive for calls that wait, and so can't hold `mutex_`.
@@ -349,17 +364,23 @@ class Machine final : public Hub {
   std::jthread lender_;
 };
 
-// A run from a backup may keep the name and the authority of the run before it.
+// Several runs may have one name, one authority and one backup.
 DiskOrigin OriginOf(const HubOptions& options) {
-  const Digest authority = options.tls.authority();
-  if (options.config.backup.empty()) return {authority, options.restarts};
-  return {DigestOfParts(std::array{authority, DigestOf(AsBytes(options.config.backup))}),
-          options.restarts};
+  Digest run = options.tls.authority();
+  for (const std::string& key : {options.config.backup, options.config.id}) {
+    if (!key.empty()) run = DigestOfParts(std::array{run, DigestOf(AsBytes(key))});
+  }
+  return {run, options.restarts};
 }
 
 }  // namespace
 
 Result<std::unique_ptr<Hub>> Hub::Start(HubOptions options) {
+  if (const Status added = options.tls.AddRevocations(options.config.revoked); !added.ok()) {
+    return Error{added.error().code, fmt::format("in the cluster file's `revoked`, {}; copy the "
+                                                 "file again from where `headwater init` ran",
+                                                 added.error().message)};
+  }
   auto files = std::make_unique<WatchedFiles>(FileSystem::Real());
   auto disk = MachineDisk::Open(options.config, options.self, options.machine, options.data_dir,
                                 options.runtime_dir, *files, OriginOf(options));

@@ -19,9 +19,10 @@ class Hub {
   // For any thread. It waits for neither the disk nor the network.
   virtual HubStatus status() = 0;
   // Has the whole hub get its last delta judged, and give up its shards and the lead. Call it again
-  // and again: it returns whether that is over. The process then does nothing more.
-  virtual bool Leave() = 0;
-  // All zero while it serves no stripe.
+  // and again: it is empty until that is over, and fails if something was left undone. The process
+  // then does nothing more.
+  virtual std::optional<Status> Leave() = 0;
+  // While it serves no stripe, only a loan of its disk moves.
   virtual Motion motion() = 0;
 };
 

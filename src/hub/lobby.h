@@ -39,6 +39,7 @@ class Lobby final : private HubView, private StripeView, private regional::SiteC
   void OnClosed(regional::ConnectionId /*id*/, const std::string& /*reason*/) override {}
 
   proto::Picture Look(const proto::Look& look) override { return assignment_.monitor.Look(look); }
+  std::string ClusterFile() override { return assignment_.options.live->get()->text; }
   Result<std::uint64_t> Origin() override { return NotReady(); }
   Result<Version> Newest() override { return NotReady(); }
   Result<Version> VersionAt(std::uint64_t /*number*/) override { return NotReady(); }

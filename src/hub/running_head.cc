@@ -156,15 +156,18 @@ class RunningHead final : private HubView, public StripeHost {
             .isolated = wan.isolated,
             .has_sites = region_ && region_->view().has_sites,
             .claimed = stint.claim.value_or(Claim()).incarnation,
-            .outranked_by = wan.outranked_by};
+            .outranked_by = wan.outranked_by,
+            .has_open_delta = region_ && region_->view().open_base};
   }
 
   void Announce(const HeadLife::Title& title) {
     mesh().SetRank(title.rank);
-    assignment().peers.RaiseIncarnation(assignment().stint, title.incarnation);
+    assignment().peers.RaiseIncarnation(assignment().stint, title.incarnation, title.stocked);
     Frame frame;
     frame.set_incarnation(title.incarnation);
     frame.set_rank(title.rank);
+    frame.set_has_work(title.has_work);
+    frame.set_stocked(title.stocked);
     links_->SendToAll(frame);
   }
 
@@ -277,7 +280,8 @@ class RunningHead final : private HubView, public StripeHost {
         .disk_failing = head_->disk_failing(),
         .superseded = head_->superseded(),
         .left = head_->left(),
-        .at_rest = head_->at_rest(),
+        .has_work = head_->has_work(),
+        .stocked = head_->stocked(),
         .estrangement = head_->agreement().outvoted() ? head_->Estrangement() : ""};
     HubStatus status = ControlStatus();
     const std::scoped_lock lock(mutex_);
@@ -363,6 +367,8 @@ class RunningHead final : private HubView, public StripeHost {
     if (const std::uint64_t origin = origin_) return origin;
     return CannotAnswerYet("it has no ledger");
   }
+
+  std::string ClusterFile() override { return assignment().options.live->get()->text; }
 
   Result<Version> Newest() override {
     return Ask([this]() -> Result<Version> {

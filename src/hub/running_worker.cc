@@ -35,9 +35,11 @@ class RunningWorker final : public StripeHost {
   }
 
   std::optional<Ending> Poll() override {
-    if (leaving_ && duty_ != Duty::kWhole) return Ending{"it was asked to, and lacks a stripe"};
+    if (leaving_ && duty_ != Duty::kWhole)
+      return Ending{"it was asked to, and lacks a stripe", Ending::Next::kStartAgain, has_work_};
     if (const std::optional<Error> ended = link_->ended())
-      return Ending{"the link to the head ended: " + ended->message, Ending::Next::kAwaitHead};
+      return Ending{"the link to the head ended: " + ended->message, Ending::Next::kAwaitHead,
+                    has_work_};
     if (const std::optional<Status> renewed = TakeRenewal()) {
       if (!renewed->ok()) return Ending{"it can't begin a shift: " + renewed->error().message};
       SayReady();
@@ -69,6 +71,7 @@ class RunningWorker final : public StripeHost {
     const HubOptions& options = assignment().options;
     sites().Serve();
     duty_ = Duty::kReady;
+    has_work_ = false;
     Frame ready;
     ready.mutable_ready()->set_first_weights(options.first_weights.name);
     ready.mutable_ready()->set_witnessed(WitnessedStamp(options.runtime_dir));
@@ -112,7 +115,9 @@ class RunningWorker final : public StripeHost {
         link_->Send(frame);
         return {};
       case Frame::kIncarnation:
-        assignment().peers.RaiseIncarnation(assignment().stint, frame.incarnation());
+        assignment().peers.RaiseIncarnation(assignment().stint, frame.incarnation(),
+                                            frame.stocked());
+        has_work_ = frame.has_work();
         mesh().SetRank(frame.rank());
         return {};
       default:
@@ -124,6 +129,7 @@ class RunningWorker final : public StripeHost {
   const std::shared_ptr<PeerLink> link_;
   std::atomic<Duty> duty_ = Duty::kReady;
   std::atomic<bool> leaving_ = false;
+  std::atomic<bool> has_work_ = false;
 };
 
 }  // namespace

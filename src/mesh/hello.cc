@@ -54,6 +54,8 @@ wire::Hello HelloFor(const ClusterConfig& config) {
   if (const std::string start = config.first_weights + config.backup; !start.empty()) {
     hello.set_first_weights(static_cast<std::uint32_t>(DigestOf(AsBytes(start)).low));
   }
+  if (!config.id.empty())
+    hello.set_run_id(static_cast<std::uint32_t>(DigestOf(AsBytes(config.id)).low));
   return hello;
 }
 
@@ -70,6 +72,7 @@ std::string Conflict(const ClusterConfig& config, const wire::Hello& theirs) {
   if (theirs.first_weights() != ours.first_weights()) {
     return fmt::format("its {} is not ours", config.backup.empty() ? "first_weights" : "backup");
   }
+  if (theirs.run_id() != ours.run_id()) return "its id is not ours, so it is of another run";
   if (theirs.max_staleness() != ours.max_staleness()) {
     return fmt::format("its max_staleness is {}, and ours is {}", theirs.max_staleness(),
                        ours.max_staleness());

@@ -54,6 +54,7 @@ struct HubStatus {
   bool stalled = false;  // Its disk or its machine holds it up, and the rest is from before that.
   bool drained = false;  // Or draining.
   bool stopping = false;
+  bool restocking = false;  // It holds a stripe, and its hub isn't stocked, as in Head.
   // How far its model has come, also while it may not show it yet.
   std::optional<std::uint64_t> rebuilt_version;
   std::optional<double> fetched_share;  // Of the payloads that it is fetching now.

@@ -225,20 +225,24 @@ std::string MetricsText(const HubStatus& status, const Rates& rates, const Clust
 
 std::string WhyNotReady(const HubStatus& status, const ClusterConfig& config) {
   if (std::string refusal = OwnRefusal(status); !refusal.empty()) return refusal;
+  const char* restocking = status.restocking ? "its hub has yet to store the newest version and "
+                                               "all pinned ones, so replace no other disk"
+                                             : "";
   if (!status.head()) {
     const bool hears_head = std::ranges::any_of(status.machines, [](const MachineStatus& machine) {
       return machine.up && machine.stripe == 0;
     });
-    return hears_head || !status.waiting_for.empty() ? status.waiting_for
-                                                     : "it doesn't hear a head";
+    if (!status.waiting_for.empty()) return status.waiting_for;
+    return hears_head ? restocking : "it doesn't hear a head";
   }
   const bool current =
       status.leaders_version &&
       status.applied.value_or(Version()).number + kReadyLag >= status.leaders_version;
   const bool ready = !status.stalled && !status.stopping && status.recovered && status.leader &&
                      current && (status.voting || !config.voters().has(status.self));
-  if (ready) return status.lacking.empty() ? StripeRefusal(status) : status.lacking;
-  return status.waiting_for.empty() ? "it is recovering" : status.waiting_for;
+  if (!ready) return status.waiting_for.empty() ? "it is recovering" : status.waiting_for;
+  if (!status.lacking.empty()) return status.lacking;
+  return status.restocking ? restocking : StripeRefusal(status);
 }
 
 }  // namespace headwater

@@ -76,11 +76,13 @@ class Channel {
   // For a dialer: the site_address that the cluster file has for the machine that answered, which a
   // gateway hides. Empty if that machine didn't say.
   [[nodiscard]] virtual const std::string& machine() const = 0;
-  // Fails if the peer is of a removed region. Its hub keeps its links until it has left, but may
-  // ask for nothing.
+  // Fails if the peer is of a removed region, or of none of the run's. A removed hub keeps its
+  // links until it has left, but may ask for nothing.
   [[nodiscard]] virtual Status JudgeMember() const = 0;
   // As TlsContext::AdmitsSites. Until then, operators and hubs too may only ask for the status.
   [[nodiscard]] virtual Status KnowsWhoIsRevoked() const = 0;
+  // As TlsContext::revocations.
+  [[nodiscard]] virtual std::string revocations() const = 0;
   // A peer with its region's shared credential goes by this name from now on. Fails, with the
   // channel still open, if a site of that name was ever revoked.
   virtual Status GoesBy(const std::string& name) = 0;

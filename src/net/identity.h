@@ -32,6 +32,11 @@ struct Identity {
 
   // The same for all of one holder's credentials, such as: site "oslo-1" of "north".
   [[nodiscard]] std::string Holder() const;
+  // Release 0.1.0 issued such credentials. They count as expired.
+  [[nodiscard]] bool endless() const {
+    return expires_at >= std::chrono::sys_days(std::chrono::year(9999) / 1 / 1);
+  }
+  [[nodiscard]] bool expired() const { return endless() || expires_at < WallNow(); }
 };
 
 // Whether this peer may change the run: drain it, set a budget, pass on revocations.

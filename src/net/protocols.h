@@ -22,4 +22,8 @@ inline bool IsOtherProtocol(std::string_view failure) {
   return failure.find(kOtherProtocol) != std::string_view::npos;
 }
 
+// A dial's failure at a hub that shares the authority, as TlsContext::InBranch says.
+inline constexpr std::string_view kOtherBranch =
+    "that address now has another run of this name, whose cluster file has another id or backup";
+
 }  // namespace headwater

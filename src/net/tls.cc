@@ -11,7 +11,6 @@
 #include <fstream>
 #include <list>
 #include <mutex>
-#include <set>
 #include <sstream>
 
 #include "base/check.h"
@@ -153,6 +152,7 @@ struct TlsContext::State {
   Revocations revocations;
   std::atomic<std::uint64_t> revision = 0;
   std::set<std::string> removed_regions;
+  std::optional<std::set<std::string>> listed_regions;
   std::atomic<std::uint64_t> other_changes = 0;  // Removals and renewals.
   std::string ignored;
   Status list_beside;
@@ -193,6 +193,12 @@ Result<TlsContext> TlsContext::FromPem(const std::string& credential_pem) {
 TlsContext TlsContext::Expecting(std::string region) const {
   TlsContext copy = *this;
   copy.expected_region_ = std::move(region);
+  return copy;
+}
+
+TlsContext TlsContext::InBranch(std::string branch) const {
+  TlsContext copy = *this;
+  copy.branch_ = std::move(branch);
   return copy;
 }
 
@@ -351,10 +357,24 @@ void TlsContext::RemoveRegion(const std::string& region) const {
   if (state_->removed_regions.insert(region).second) ++state_->other_changes;
 }
 
+void TlsContext::ListRegions(std::set<std::string> regions) const {
+  const std::scoped_lock lock(state_->mutex);
+  if (state_->listed_regions != regions) ++state_->other_changes;
+  state_->listed_regions = std::move(regions);
+}
+
 std::uint64_t TlsContext::revision() const { return state_->revision + state_->other_changes; }
 
 Status TlsContext::JudgeMember(const Identity& peer) const {
   const std::scoped_lock lock(state_->mutex);
+  if (const auto& listed = state_->listed_regions;
+      listed && !peer.region.empty() && !listed->contains(peer.region)) {
+    return Error{
+        ErrorCode::kRefused,
+        fmt::format("the hub's cluster file has no region {:?}, so that region's "
+                    "credentials are void here. If it was added, give the hub the new file",
+                    peer.region)};
+  }
   if (!state_->removed_regions.contains(peer.region)) return {};
   return Error{ErrorCode::kRefused,
                fmt::format("region {:?} was removed from the run, and its credentials are void: "
@@ -372,9 +392,11 @@ Status TlsContext::Judge(const Identity& peer) const {
                  fmt::format("the credential of {} was revoked: {}{}", peer.Holder(), kFix,
                              peer.issued_at < VoidBefore(peer) ? "" : kElsewhere)};
   }
-  if (WallNow() <= peer.expires_at) return {};
-  return Error{ErrorCode::kUnavailable, fmt::format("the credential of {} expired on {}: {}",
-                                                    peer.Holder(), DateOf(peer.expires_at), kFix)};
+  if (!peer.expired()) return {};
+  const std::string flaw = peer.endless() ? "has no end, and so counts as expired"
+                                          : "expired on " + DateOf(peer.expires_at);
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("the credential of {} {}: {}", peer.Holder(), flaw, kFix)};
 }
 
 Status TlsContext::JudgeConnected(const Identity& peer) const {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/time.h"
@@ -42,6 +43,11 @@ class TlsContext {
 
   // A copy whose dials fail unless the hub of that region answers. Regions may share an address.
   [[nodiscard]] TlsContext Expecting(std::string region) const;
+  // A copy that is of one of the runs which share this authority, by ClusterConfig::branch. It
+  // tells its callers so, and its dials fail if a hub of another answers. Hubs' own links compare
+  // their whole cluster files instead.
+  [[nodiscard]] TlsContext InBranch(std::string branch) const;
+  [[nodiscard]] const std::optional<std::string>& branch() const { return branch_; }
   // Empty if any hub will do.
   [[nodiscard]] const std::string& expected_region() const { return expected_region_; }
 
@@ -80,6 +86,8 @@ class TlsContext {
   [[nodiscard]] bool IsRevoked(const Identity& credential) const;
   // From now on that region's credentials are refused: its sites' by Judge, and all by JudgeMember.
   void RemoveRegion(const std::string& region) const;
+  // The same for every region but these, until the next call. Other runs may have this authority.
+  void ListRegions(std::set<std::string> regions) const;
   // Grows with the revocations, removals and renewals, and costs no lock.
   [[nodiscard]] std::uint64_t revision() const;
 
@@ -119,6 +127,7 @@ class TlsContext {
 
   std::shared_ptr<State> state_;
   std::string expected_region_;
+  std::optional<std::string> branch_;
 };
 
 // Says whose a credential is, without the cost of loading and checking it.

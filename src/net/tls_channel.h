@@ -59,6 +59,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   [[nodiscard]] const std::string& machine() const override { return machine_; }
   [[nodiscard]] Status JudgeMember() const override { return tls_.JudgeMember(*peer_); }
   [[nodiscard]] Status KnowsWhoIsRevoked() const override { return tls_.AdmitsSites(); }
+  [[nodiscard]] std::string revocations() const override { return tls_.revocations(); }
   Status GoesBy(const std::string& name) override;
   [[nodiscard]] asio::any_io_executor executor() override { return socket_.get_executor(); }
   [[nodiscard]] asio::ip::tcp::socket& socket() override { return socket_; }
@@ -75,7 +76,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   Status IdentifyPeer();
   [[nodiscard]] Status JudgePeer() const;
   Status Admit(const SiteQuotas& quotas);
-  asio::awaitable<Status> HearVerdict();
+  asio::awaitable<Status> HearVerdict(std::string& branch);
   void Establish();
   // Closes the channel if the peer's credential no longer holds.
   void CheckPeer();

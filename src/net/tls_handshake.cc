@@ -21,6 +21,8 @@ constexpr std::byte kAccepted{1};
 constexpr std::byte kRefused{2};
 constexpr std::byte kNotNow{3};
 constexpr std::byte kAcceptedBy{4};
+// This may come first, with TlsContext::branch as its text.
+constexpr std::byte kOfBranch{5};
 
 // Ours take about 1.3 KiB.
 constexpr std::uint64_t kMaxHandshakeBytes = std::uint64_t{16} << 10;
@@ -63,7 +65,13 @@ asio::awaitable<Status> TlsChannel::Call(std::string_view protocol) {
   HW_CHECK(SSL_set_alpn_protos(ssl_.get(), Unsigned(offer), offer.size()) == 0);
   SSL_set_connect_state(ssl_.get());
   Status status = co_await Negotiate();
-  if (status.ok()) status = co_await HearVerdict();
+  std::string branch;
+  if (status.ok()) status = co_await HearVerdict(branch);
+  // The run's own hub may yet answer at another address.
+  if ((status.ok() || !branch.empty()) && protocol != kHubProtocol &&
+      tls_.branch().value_or(branch) != branch) {
+    status = Error{ErrorCode::kUnavailable, std::string(kOtherBranch)};
+  }
   if (!status.ok()) co_return Fail(status.error());
   if (peer_->role != Role::kHub) {
     co_return Fail({ErrorCode::kRefused,
@@ -90,6 +98,10 @@ asio::awaitable<Status> TlsChannel::Answer(SiteQuotas quotas, std::string machin
   Status status = co_await Negotiate();
   if (!status.ok()) co_return Fail(status.error());
   status = Admit(quotas);
+  if (const std::string branch = tls_.branch().value_or("");
+      !branch.empty() && protocol() != kHubProtocol) {
+    Encrypt(WithText(kOfBranch, AsBytes(branch)));
+  }
   Encrypt(VerdictOf(status, machine));
   const Status flushed = co_await Flush();
   if (!status.ok()) co_return Fail({ErrorCode::kRefused, status.error().message});
@@ -183,7 +195,7 @@ Status TlsChannel::Admit(const SiteQuotas& quotas) {
                            peer_->Holder(), kMaxConnectionsOfNamedSite, kMaxSiteConnections)};
 }
 
-asio::awaitable<Status> TlsChannel::HearVerdict() {
+asio::awaitable<Status> TlsChannel::HearVerdict(std::string& branch) {
   std::array<std::byte, 1> verdict{};
   Status status = co_await Receive(verdict);
   if (!status.ok() || verdict[0] == kAccepted) co_return status;
@@ -192,6 +204,10 @@ asio::awaitable<Status> TlsChannel::HearVerdict() {
   std::string text(size, '\0');
   if (status.ok()) status = co_await Receive(std::as_writable_bytes(std::span(text)));
   if (!status.ok()) co_return status;
+  if (verdict[0] == kOfBranch && branch.empty() && !text.empty()) {
+    branch = std::move(text);
+    co_return co_await HearVerdict(branch);
+  }
   if (verdict[0] == kAcceptedBy) {
     machine_ = std::move(text);
     co_return status;

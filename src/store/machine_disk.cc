@@ -165,6 +165,7 @@ Result<MachineDisk> MachineDisk::Open(const ClusterConfig& config, RegionId regi
   if (*record) HW_TRY(CheckPlace(disk.data_dir_, (*record)->owner, disk.owner_));
   if (*home) HW_TRY(CheckPlace(disk.data_dir_, **home, disk.owner_));
 
+  disk.nameless_ = !*record && machine >= config.stripes;
   if (*record) disk.start_ = (*record)->start;
   if (machine < config.stripes) {
     disk.claim_ = Claim{.stripe = machine.value()};
@@ -195,6 +196,7 @@ Status MachineDisk::Record(const std::optional<Claim>& claim, std::uint64_t star
   NoteExpected(*files_, data_dir_ / kClaimFile);
   claim_ = claim;
   start_ = start;
+  nameless_ = false;
   return {};
 }
 

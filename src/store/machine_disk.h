@@ -60,6 +60,8 @@ class MachineDisk {
   // Which start of the run this disk is from, as `format --again` counts them, from 1. A spare is
   // never formatted, so it has what it heard when it last recorded a claim, or zero.
   [[nodiscard]] std::uint64_t start() const { return start_; }
+  // Whether it is a spare's, and has no record. Nothing then says which run its copies are of.
+  [[nodiscard]] bool nameless() const { return nameless_; }
   // Requires that no store is open, unless only the incarnation changes. Another machine may hold a
   // stripe between two stints, so the counter never again vouches for a journal from before a
   // change.
@@ -85,6 +87,7 @@ class MachineDisk {
   Path runtime_dir_;
   std::optional<Claim> claim_;
   std::uint64_t start_ = 0;
+  bool nameless_ = false;
 };
 
 }  // namespace headwater

@@ -13,6 +13,7 @@ auto WatchedFiles::Watch(const Path& folder, const Call& call) {
   lock.lock();
   calls_.erase(under_way);
   if (!result.ok() && result.error().code == ErrorCode::kIo) {
+    ++failures_;
     const Instant now = Clock::now();
     Failures& failures = failing_.try_emplace(folder / "", Failures{now, now}).first->second;
     failures = {now - failures.last < kFailureLasts ? failures.first : now, now,

@@ -26,6 +26,8 @@ class WatchedFiles final : public FileSystem {
 
   // The last failure in a folder where they have gone on for `at_least`. Empty if there is none.
   [[nodiscard]] std::string LastingFailure(Instant now, Duration at_least) const;
+  // Counts the calls that the disk has refused.
+  [[nodiscard]] std::uint64_t failures() const { return failures_; }
   // Whether an open file has refused a read or write since this was last asked. That is the disk's
   // doing, where a file that can't be opened may be a mistake.
   bool TakeFailedTransfer() { return transfer_failed_.exchange(false); }
@@ -52,6 +54,7 @@ class WatchedFiles final : public FileSystem {
 
   FileSystem& files_;
   std::atomic<bool> transfer_failed_ = false;
+  std::atomic<std::uint64_t> failures_ = 0;
   mutable std::mutex mutex_;
   std::multiset<Instant> calls_;  // When each that is under way began.
   std::map<Path, Failures> failing_;

@@ -7,6 +7,7 @@ import pytest
 from command import BIN, call, eventually, objects, output, refusal
 from headwater_lab.running.ports import reserve_ports
 from hubs import Hubs
+from known_bug import known_bug
 from test_watching import get
 
 GONE = ("--region=north", "--site=gone")
@@ -71,6 +72,33 @@ def test_a_hub_that_was_down_gets_the_revocations_when_it_returns(tmp_path):
         assert "not confirmed by north" in refusal("revoke", hubs.folder, *GONE)
         hubs.serve("north")
         assert_stays_out(hubs, credential)
+
+
+def test_a_hub_that_is_cut_off_admits_no_holder_who_was_revoked_meanwhile(tmp_path):
+    with Hubs(tmp_path, "beat = 0.2") as hubs:
+        hubs.begin("north")
+        credential = hubs.issue("gone", "north")
+        hubs.kill("east", "west")
+        # All addresses move, so that north and the rest can't find each other.
+        for region in hubs.regions:
+            site_port = hubs.site_port(region)
+            for port, unused in zip((site_port - 1, site_port), reserve_ports(2), strict=True):
+                hubs.edit(f':{port}"', f':{unused}"')
+        hubs.give("east", "west")
+        hubs.serve_all("east", "west")
+        eventually(lambda: "east: in force" in call("revoke", hubs.folder, *GONE).stdout)
+        assert "not confirmed by north" in refusal("revoke", hubs.folder)
+        shutil.copy(hubs.home("north") / "cluster.toml", hubs.folder)
+        with known_bug("the hub can't hear of the revocation"):
+            assert_stays_out(hubs, credential)
+
+
+def test_a_revoked_holder_of_the_shared_credential_stays_out_under_another_name(lone):
+    revoke(lone)
+    site = lone.site("alias", "north", lone.folder / "credentials/site-north.pem")
+    eventually(lambda: site.poll() is not None or lone.events("alias", "model"))
+    with known_bug("nothing tells two holders of one key apart"):
+        assert not lone.events("alias", "model")
 
 
 def test_the_shared_credential_admits_no_revoked_name(lone):

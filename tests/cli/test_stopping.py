@@ -1,6 +1,7 @@
 """Stopping, restarting and draining hubs while sites train."""
 
 import shutil
+import signal
 import subprocess
 import time
 from itertools import pairwise
@@ -145,7 +146,12 @@ def test_a_site_may_not_drain_and_a_hub_without_a_majority_still_stops(hubs, tmp
     for region in ("east", "west"):
         hubs.processes[region].kill()
     assert "didn't come to rest" in refusal("drain", hubs.folder, "--wait-s=1")
-    hubs.stop("north")
+    north = hubs.processes["north"]
+    north.terminate()
+    hubs.logs("north", "the stop waits")
+    north.send_signal(signal.SIGINT)
+    assert north.wait(120) == 1
+    assert "may be lost" in hubs.log("north")
 
 
 @pytest.mark.parametrize("seed", [318, 356, 582, 1346, 2408])

@@ -81,6 +81,23 @@ TEST(LifeCycle, AWorkerThatLosesItsHeadAwaitsTheNextUnlessItWasAskedToStop) {
   }
 }
 
+TEST(LifeCycle, AHandoverOutlastsItsStintAndFailsIfTheSpareCannotStoreTheStripe) {
+  for (const Lending last : {Lending::kDone, Lending::kInVain}) {
+    LifeCycle life = Gathering(true);
+    life.OnStarted();
+    EXPECT_TRUE(Has<LifeCycle::Finish>(life.OnLeave(Lending::kNo, kNow)));
+    EXPECT_TRUE(Has<LifeCycle::Vacate>(life.OnEnded({"it was asked to"})));
+    std::ignore = life.OnVacated(true, kNow);
+    std::ignore = life.OnTick({.stint = Stint{.serial = 2}}, kNow + 1s);
+    std::ignore = life.OnLeave(Lending::kOwed, kNow + 30s);
+    std::ignore = life.OnLeave(Lending::kPossible, kNow + 31s);
+    EXPECT_FALSE(life.over());
+    std::ignore = life.OnLeave(last, kNow + 32s);
+    EXPECT_TRUE(life.over());
+    EXPECT_EQ(life.outcome().ok(), last == Lending::kDone);
+  }
+}
+
 TEST(HeadLife, WithoutSparesAGrantIsPassedOnOnlyOnceTheHubIsWhole) {
   HeadLife life({}, kNow);
   life.OnProgress({.incarnation = 7});
@@ -96,6 +113,15 @@ TEST(HeadLife, AStopDoesNotWaitForAHeadThatHangs) {
   life.OnLeave();
   EXPECT_FALSE(life.OnTick({}, kNow).ending);
   EXPECT_TRUE(life.OnTick({.stalled = true}, kNow).ending);
+}
+
+TEST(HeadLife, AStopWaitsForADiskThatHoldsUpWork) {
+  HeadLife life({}, kNow);
+  life.OnLeave();
+  EXPECT_FALSE(life.OnTick({.stalled = true, .has_open_delta = true}, kNow).ending);
+  life.OnProgress({.has_work = true});
+  EXPECT_FALSE(life.OnTick({.stalled = true}, kNow).ending);
+  EXPECT_TRUE(life.OnTick({.has_crew = false}, kNow).ending.value().loses_work);
 }
 
 TEST(Crew, ShowsARefusalUntilALinkWorksAndThenComparesFirstWeights) {

@@ -132,7 +132,7 @@ TEST_F(TrustTest, AnOlderOrForgedListUndoesNothing) {
   EXPECT_EQ(saved_, newer);
 }
 
-TEST_F(TrustTest, ACredentialOfTheFirstReleaseWorksAndCanBeRevoked) {
+TEST_F(TrustTest, ACredentialOfTheFirstReleaseCountsAsExpiredAndCanBeRevoked) {
   const TlsContext site = Issue(kSite);
   X509* certificate = SSL_CTX_get0_certificate(site.native().get());
   X509_NAME* subject = X509_get_subject_name(certificate);
@@ -141,11 +141,13 @@ TEST_F(TrustTest, ACredentialOfTheFirstReleaseWorksAndCanBeRevoked) {
   ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), "99991231235959Z");
   ASSERT_GT(X509_sign(certificate, ParsePem(authority_.pem()).key.get(), nullptr), 0);
 
-  const auto channel = *Dial(site);
-  ASSERT_TRUE(Echoes(*channel));
+  const auto channel = Dial(site);
+  ASSERT_FALSE(channel.ok());
+  EXPECT_EQ(channel.error().code, ErrorCode::kUnavailable);
+  EXPECT_THAT(channel.error().message, HasSubstr("has no end"));
   EXPECT_EQ(hub_.health().soonest_peer.value().issued_at, WallTime());
   ASSERT_TRUE(hub_.AddRevocations(Revocation(kSite)).ok());
-  EXPECT_FALSE(Dial(site).ok());
+  EXPECT_EQ(Dial(site).error().code, ErrorCode::kRefused);
 }
 
 TEST_F(TrustTest, ASwapLevelsBothSidesAndIsNotForSites) {

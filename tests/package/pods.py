@@ -81,7 +81,9 @@ class Pods(Hubs):
             if "configMap" in source:
                 yield from self.objects["ConfigMap"][source["configMap"]["name"]]["data"].items()
             for item in source.get("secret", {}).get("items", []):
-                yield item["path"], (self.folder / "credentials" / item["key"]).read_text()
+                file = self.folder / "credentials" / item["key"]
+                if file.exists() or not source["secret"].get("optional"):
+                    yield item["path"], file.read_text()
 
     def resolve(self, text):
         """Only the ports of Services can be reached."""

@@ -136,6 +136,7 @@ class FakeHub final : public HubView {
     return Error{ErrorCode::kUnavailable, "it has no peers"};
   }
   Result<Rest> Drain(bool /*drained*/) override { return Rest{}; }
+  std::string ClusterFile() override { return ""; }
   Result<std::uint64_t> Origin() override {
     if (origin == 0) return CannotAnswerYet("it has no ledger");
     return origin.load();

@@ -99,6 +99,11 @@ spec:
                   items:
                     - key: {{ printf "hub-%s.pem" .region | quote }}
                       path: {{ printf "credentials/hub-%s.pem" .region | quote }}
+              - secret:
+                  name: {{ default .release .Values.secret | quote }}
+                  optional: true
+                  items:
+                    - {key: revoked, path: credentials/revoked}
         # It must end with the pod. On the volume, it would make a restored snapshot pass for current.
         - name: runtime
           emptyDir: {medium: Memory}

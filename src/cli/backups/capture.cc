@@ -119,9 +119,6 @@ Status WriteParts(const HeldVersion& version, bool on_budget, Shelf& shelf, cons
 }
 
 Status AddFiles(const ClusterFolder& cluster, proto::Backup& record) {
-  const Result<std::string> text = ReadClusterText(cluster.dir / kClusterFile);
-  HW_TRY(text);
-  record.set_cluster_file(*text);
   // Without first weights, they are an earlier run's.
   if (cluster.config.first_weights.empty()) return {};
   const Result<CompanionFiles> files = ReadCompanionFiles(cluster.dir / kModelFilesFolder);

@@ -16,7 +16,8 @@ Result<Digest> AskHistory(HubChannel& hub);
 Result<proto::Manifest> AskStart(HubChannel& hub, const ClusterConfig& config,
                                  const HeldVersion& version, Statement& books);
 
-// All of a backup's record that is known before its values are read.
+// All of a backup's record that is known before its values are read, but for the hub's
+// cluster file and revocations.
 Result<proto::Backup> DraftRecord(const HeldVersion& version, proto::Manifest start,
                                   const ClusterFolder& cluster);
 

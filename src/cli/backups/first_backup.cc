@@ -9,8 +9,6 @@
 #include "base/try.h"
 #include "cli/backups/series.h"
 #include "cli/models/companion_files.h"
-#include "config/config_change.h"
-#include "config/config_edit.h"
 
 namespace headwater {
 namespace {
@@ -29,68 +27,6 @@ Status Copy(const ShelvedBackup& backup, const Path& folder) {
   for (std::future<Status>& part : parts) HW_TRY(part.get());
   HW_TRY(copy->Put(std::string(kClusterFile), AsBytes(backup->record.cluster_file())));
   return copy->Put(kBackupRecordFile, backup.record_file());
-}
-
-// What the momentum is worth depends on these.
-std::string WithRuleOf(const ClusterConfig& old, std::string text) {
-  constexpr std::string_view kTable = "\n[hub]\n";
-  std::string keys;
-  if (old.outer_rate) keys += fmt::format("outer_rate = {}\n", *old.outer_rate);
-  if (old.outer_momentum) keys += fmt::format("outer_momentum = {}\n", *old.outer_momentum);
-  if (old.own_share != ClusterConfig().own_share)
-    keys += fmt::format("own_share = {}\n", old.own_share);
-  return text.insert(text.find(kTable) + kTable.size(), keys);
-}
-
-void NoteOtherSettings(const ClusterConfig& old, const std::string& text, const Path& copy) {
-  const Result<ClusterConfig> config = ParseClusterConfig(text, kClusterFile.data());
-  if (!config.ok()) return;
-  const std::vector<StartKey> before = StartKeys(old);
-  const std::vector<StartKey> now = StartKeys(*config);
-  std::vector<std::string_view> names;
-  for (std::size_t key = 0; key < now.size(); ++key) {
-    if (now[key].digest != before[key].digest) names.emplace_back(now[key].name);
-  }
-  if (names.empty()) return;
-  fmt::print("note: the earlier run had other values of {}; see {}\n", fmt::join(names, ", "),
-             (copy / kClusterFile).string());
-}
-
-Result<std::string> Keep(const ClusterFolder& cluster, const Series& series, std::string text) {
-  const Result<ShelvedBackup> found = series.OpenNewest();
-  HW_TRY(found);
-  const ShelvedBackup& backup = *found;
-  const std::string digest = DigestOf(backup.record_file()).Hex();
-  const bool is_again = cluster.config.backup == digest;
-  if (!is_again && (cluster.AnyFormatted() || !cluster.config.backup.empty() ||
-                    !cluster.config.first_weights.empty())) {
-    return Error{ErrorCode::kRefused,
-                 "--from-backup comes too late, as this run has been formatted or has another "
-                 "start; start a new run in another folder"};
-  }
-  HW_TRY(backup->layout.FitsStripes(cluster.config.stripes));
-  HW_TRY(backup.CheckSizes());
-  const Path copy = cluster.dir / kFirstBackupFolder;
-  const Path made = !Exists(cluster.dir) ? cluster.dir : !Exists(copy) ? copy : Path();
-  if (const Status copied = Copy(backup, copy); !copied.ok()) {
-    std::error_code ignored;
-    if (!made.empty()) std::filesystem::remove_all(made, ignored);
-    return copied.error();
-  }
-  CompanionFiles files;
-  for (const proto::Backup::File& file : backup->record.model_files())
-    files[file.name()] = CopyBytes(AsBytes(file.content()));
-  HW_TRY(AddCompanionFiles(files, cluster.dir / kModelFilesFolder));
-
-  if (!Exists(cluster.dir / kClusterFile)) text = WithRuleOf(backup->config, std::move(text));
-  if (const std::string& first = backup->config.first_weights; !first.empty())
-    text = WithTopKey(std::move(text), "first_weights", fmt::format("{:?}", first));
-  const proto::Legacy& legacy = backup->legacy();
-  fmt::print("version 0 will be version {} of run {:?}, at step {}, from {}\n",
-             legacy.version().number(), legacy.run(), std::llround(legacy.progress().steps()),
-             backup.path());
-  NoteOtherSettings(backup->config, text, copy);
-  return WithTopKey(std::move(text), "backup", fmt::format("{:?}", digest));
 }
 
 Result<FirstStripe> ReadStripe(const Path& copy, const ClusterConfig& config, StripeId stripe) {
@@ -129,15 +65,26 @@ Result<FirstStripe> ReadStripe(const Path& copy, const ClusterConfig& config, St
 
 }  // namespace
 
-Result<std::string> KeepFirstBackup(const ClusterFolder& cluster, const std::string& place,
-                                    std::string text) {
-  const auto shelf = Shelf::Open(place);
-  HW_TRY(shelf);
-  const Result<Series> series = Series::List(**shelf);
-  HW_TRY(series);
-  Result<std::string> kept = Keep(cluster, *series, std::move(text));
-  if (!kept.ok()) return series->OfferOlder(kept.error());
-  return kept;
+Status KeepFirstBackup(const ClusterFolder& cluster, const ShelvedBackup& backup) {
+  HW_TRY(backup->layout.FitsStripes(cluster.config.stripes));
+  HW_TRY(backup.CheckSizes());
+  const Path copy = cluster.dir / kFirstBackupFolder;
+  const Path made = !Exists(cluster.dir) ? cluster.dir : !Exists(copy) ? copy : Path();
+  if (const Status copied = Copy(backup, copy); !copied.ok()) {
+    std::error_code ignored;
+    if (!made.empty()) std::filesystem::remove_all(made, ignored);
+    return copied.error();
+  }
+  CompanionFiles files;
+  for (const proto::Backup::File& file : backup->record.model_files())
+    files[file.name()] = CopyBytes(AsBytes(file.content()));
+  HW_TRY(AddCompanionFiles(files, cluster.dir / kModelFilesFolder));
+
+  const proto::Legacy& legacy = backup->legacy();
+  fmt::print("version 0 will be version {} of run {:?}, at step {}, from {}\n",
+             legacy.version().number(), legacy.run(), std::llround(legacy.progress().steps()),
+             backup.path());
+  return {};
 }
 
 // A bad copy stops no hub, since the hub can fetch version 0 from another.

@@ -10,10 +10,8 @@ namespace headwater {
 
 inline constexpr std::string_view kFirstBackupFolder = "first-backup";
 
-// Copies the backup at `place`, or the newest one there, and checks all of it. Returns the cluster
-// file's `text` with the backup's keys. A failure leaves no copy.
-Result<std::string> KeepFirstBackup(const ClusterFolder& cluster, const std::string& place,
-                                    std::string text);
+// Copies the backup, and checks all of it. A failure leaves no copy.
+Status KeepFirstBackup(const ClusterFolder& cluster, const ShelvedBackup& backup);
 
 // Empty if the folder has no copy.
 GivenWeights FindFirstBackup(const ClusterFolder& cluster);

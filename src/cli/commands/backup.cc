@@ -95,10 +95,20 @@ class Archivist {
     const Result<Digest> history = AskHistory(**hub);
     HW_TRY(history);
     if (std::exchange(history_, *history) != *history) books_ = Statement();
-    auto start = AskStart(**hub, cluster.config, **version, books_);
+    // The folder's own cluster file may be from before a change.
+    proto::Question question;
+    question.mutable_access();
+    const auto access = (*hub)->Ask(question, proto::Answer::kAccess);
+    HW_TRY(access);
+    const auto config =
+        ParseClusterConfig(access->access().cluster_file(), "the hub's cluster file");
+    HW_TRY(config);
+    auto start = AskStart(**hub, *config, **version, books_);
     HW_TRY(start);
     auto draft = DraftRecord(**version, *std::move(start), cluster);
     HW_TRY(draft);
+    draft->set_cluster_file(config->text);
+    draft->set_revocations(access->access().revocations());
     return Taken{*std::move(version), *std::move(draft)};
   }
 

@@ -69,6 +69,8 @@ struct InitArguments {
   std::uint32_t stripes = 1;
   std::uint32_t spares = 0;
   bool describes_cluster = false;  // Whether any of the six above was given.
+  bool has_budget = false;
+  bool again = false;
   std::string weights;
   std::string backup;
   bool has_backup = false;

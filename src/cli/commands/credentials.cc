@@ -148,9 +148,12 @@ Result<Identity> HolderOf(const ClusterFolder& cluster, const Arguments& argumen
                  fmt::format("--{} must be a name of {}", regional ? "site" : "reader", kNameRule)};
   }
   if (!regional) return Identity{cluster.config.run, Role::kReader, "", arguments.reader};
-  HW_TRY(cluster.Find(arguments.region));
-  return Identity{cluster.config.run, arguments.hub ? Role::kHub : Role::kSite, arguments.region,
+  Identity holder{cluster.config.run, arguments.hub ? Role::kHub : Role::kSite, arguments.region,
                   arguments.site};
+  // Another run with this authority may have had the region, and `add-region` may bring it back.
+  if (!IsName(holder.region) || !(arguments.elsewhere || Exists(cluster.credential(holder))))
+    HW_TRY(cluster.Find(holder.region));
+  return holder;
 }
 
 // A revocation spares the credential of its very moment, so that one must not be void already.
@@ -209,7 +212,9 @@ std::vector<Delivery> Deliver(const ClusterConfig& config, const TlsContext& tls
     outcomes.reserve(region.machines.size());
     for (const MachineConfig& machine : region.machines) {
       asio::co_spawn(
-          io, SwapRevocations(tls.Expecting(region.name), machine.site_address, timeout),
+          io,
+          SwapRevocations(tls.Expecting(region.name).InBranch(config.branch()),
+                          machine.site_address, timeout),
           [outcome = &outcomes.emplace_back()](const std::exception_ptr& thrown, Status status) {
             if (thrown) std::rethrow_exception(thrown);
             *outcome = std::move(status);
@@ -277,7 +282,7 @@ bool IsHoldersPlace(const ClusterFolder& cluster, const Path& file) {
 std::string StateOf(const Identity& holder, const TlsContext& judge, const Path& file) {
   if (judge.IsRevoked(holder)) return "revoked";
   if (!judge.JudgeMember(holder).ok()) return "region removed";
-  if (holder.expires_at < WallNow()) return "expired";
+  if (holder.expired()) return "expired";
   if (IsExposed(file)) return "readable by others";
   return holder.expires_at < WallNow() + kExpiryWarning ? "expires soon" : "valid";
 }
@@ -291,11 +296,14 @@ bool IsExposed(const Path& file) {
   return !error && (granted & (perms::group_read | perms::others_read)) != perms::none;
 }
 
-void RefuseRemovedRegions(const ClusterConfig& config, const TlsContext& tls,
-                          std::string_view except) {
+void AdmitOnlyRegionsOf(const ClusterConfig& config, const TlsContext& tls,
+                        std::string_view except) {
+  std::set<std::string> listed;
   for (const RegionConfig& region : config.regions) {
+    listed.insert(region.name);
     if (region.removed && region.name != except) tls.RemoveRegion(region.name);
   }
+  tls.ListRegions(std::move(listed));
 }
 
 Status CheckMayTakeCredentials(const ClusterFolder& cluster, const ClusterFolder& earlier) {
@@ -315,9 +323,18 @@ Status CheckMayTakeCredentials(const ClusterFolder& cluster, const ClusterFolder
                            cluster.dir.string())};
 }
 
+Result<std::string> RevocationsOf(const ClusterFolder& cluster, std::string_view more) {
+  const auto authority = Authority::Open(cluster);
+  HW_TRY(authority);
+  HW_TRY(authority->tls.AddRevocations(cluster.config.revoked));
+  const Status added = authority->tls.AddRevocations(more);
+  if (!added.ok() && added.error().code != ErrorCode::kInvalid) return added.error();
+  return authority->tls.revocations();
+}
+
 Status TakeCredentials(const ClusterFolder& cluster, const ClusterFolder& earlier) {
   std::vector<Path> files = earlier.CredentialFiles();
-  files.insert(files.begin(), {RevokedFile(earlier), earlier.authority()});
+  files.insert(files.begin(), earlier.authority());
   for (const Path& file : files) {
     const Path copy = cluster.dir / file.lexically_relative(earlier.dir);
     const auto text = ReadIfAny(file);
@@ -326,6 +343,7 @@ Status TakeCredentials(const ClusterFolder& cluster, const ClusterFolder& earlie
     HW_TRY(MakeFolders(FileSystem::Real(), copy.parent_path()));
     HW_TRY(PublishFile(copy, Readers::kOwner, AsBytes(**text)));
   }
+  if (!cluster.config.revoked.empty()) HW_TRY(SaveRevocations(cluster, cluster.config.revoked));
   fmt::print("kept the credentials of {}\n", earlier.dir.string());
   return {};
 }
@@ -429,7 +447,7 @@ Result<TlsContext> JudgeIn(const ClusterFolder& cluster, const Path& any) {
       std::ignore = AddRevocationsFrom(*judge, cluster.revocations_copy(region, id));
     }
   }
-  RefuseRemovedRegions(cluster.config, *judge);
+  AdmitOnlyRegionsOf(cluster.config, *judge);
   return judge;
 }
 

@@ -4,6 +4,8 @@
 #include "base/digest.h"
 #include "base/try.h"
 #include "cli/backups/first_backup.h"
+#include "cli/backups/inheritance.h"
+#include "cli/backups/series.h"
 #include "cli/cluster_folder.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/credentials.h"
@@ -44,6 +46,9 @@ stripes = {stripes}  # K: machines that share a hub's work. See `headwater restr
 # run follow `headwater budget`, `add-region` and `remove-region`, and the same edits by hand.
 # `headwater promote` and `demote` change who votes, and leave this file alone.
 )";
+
+// As a value of TOML. A run that has an authority to itself needs none.
+std::string NewRunId() { return fmt::format(R"("{:016x}{:016x}")", RandomNonce(), RandomNonce()); }
 
 Result<std::string> ClusterText(const InitArguments& arguments) {
   if (arguments.regions.empty()) return std::string();
@@ -119,29 +124,35 @@ Result<std::string> KeepFirstWeights(const ClusterFolder& cluster, const Path& f
   return WithTopKey(*before, "first_weights", fmt::format("{:?}", digest->Hex()));
 }
 
-// Their credentials would otherwise be good again.
-Result<std::string> WithRemovedRegionsOf(const ClusterConfig& earlier, const ClusterConfig& config,
-                                         Result<std::string> text) {
-  auto id = static_cast<RegionId>(config.regions.size());
-  for (const RegionConfig& region : earlier.regions) {
-    const auto same = std::ranges::find(config.regions, region.name, &RegionConfig::name);
-    if (!region.removed || (same != config.regions.end() && same->removed)) continue;
-    if (same != config.regions.end()) {
-      return Error{ErrorCode::kInvalid,
-                   fmt::format("region {:?} was removed from the earlier run, and its credentials "
-                               "must stay void; give this one another name",
-                               region.name)};
-    }
-    std::map<std::string, int> ports;
-    const auto table =
-        RegionText({config.stripes, 0, region.budget_mbit_s, kDefaultBasePort, /*added=*/true},
-                   region.name, ports);
-    HW_TRY(table);
-    text = WithRegionAdded(*text, *table);
-    HW_TRY(text);
-    text = WithRegionKey(*text, id++, "removed", "true");
+// The cluster file of a run that starts from `backup`, and has the credentials of any `earlier`.
+Result<std::string> ClusterTextAfter(const InitArguments& arguments, const ShelvedBackup& backup,
+                                     const std::optional<ClusterFolder>& earlier,
+                                     const std::string& plain) {
+  Result<std::string> text = WithKeysOf(backup->config, plain);
+  text = WithTopKey(*text, "backup", fmt::format("{:?}", DigestOf(backup.record_file()).Hex()));
+  text = WithTopKey(*text, "id", NewRunId());
+  if (!arguments.has_budget) text = WithBudgetsOf(backup->config, *text);
+  if (!text.ok() || !earlier) return text;
+  // Either of the folder and the backup may be the older one.
+  text = WithRemovedRegionsOf(earlier->config, *text);
+  HW_TRY(text);
+  if (backup->config.run == earlier->config.run) text = WithRemovedRegionsOf(backup->config, *text);
+  HW_TRY(text);
+  const Result<std::string> revocations = RevocationsOf(*earlier, backup->record.revocations());
+  HW_TRY(revocations);
+  return WithRevocations(*revocations, *text);
+}
+
+// Hubs may be running with any cluster file that exists, so such a folder only gets its copy again.
+Status KeepBackupAgain(const ClusterFolder& cluster, const ShelvedBackup& backup) {
+  if (cluster.config.backup != DigestOf(backup.record_file()).Hex()) {
+    return Error{ErrorCode::kRefused,
+                 fmt::format("--from-backup comes too late, as {} is the folder of a run with "
+                             "another start; name a new folder for the new run",
+                             cluster.dir.string())};
   }
-  return text;
+  HW_TRY(KeepFirstBackup(cluster, backup));
+  return MakeMissingCredentials(cluster);
 }
 
 Status InitFromBackup(InitArguments arguments) {
@@ -154,26 +165,52 @@ Status InitFromBackup(InitArguments arguments) {
   }
   Result<std::string> text = ClusterText(arguments);
   HW_TRY(text);
-  const auto cluster = Plan(arguments, *text);
+  auto cluster = Plan(arguments, *text);
   HW_TRY(cluster);
-  if (text->empty()) text = ReadClusterText(cluster->dir / kClusterFile);
+  if (earlier) HW_TRY(CheckMayTakeCredentials(*cluster, *earlier));
+  const auto shelf = Shelf::Open(arguments.backup);
+  HW_TRY(shelf);
+  const Result<Series> series = Series::List(**shelf);
+  HW_TRY(series);
+  const Result<ShelvedBackup> backup = series->OpenNewest();
+  if (!backup.ok()) return series->OfferOlder(backup.error());
+  if (text->empty()) return KeepBackupAgain(*cluster, *backup);
+
+  text = ClusterTextAfter(arguments, *backup, earlier, *text);
   HW_TRY(text);
-  if (earlier) {
-    HW_TRY(CheckMayTakeCredentials(*cluster, *earlier));
-    text = WithRemovedRegionsOf(earlier->config, cluster->config, *text);
-    HW_TRY(text);
-    HW_TRY(ParseClusterConfig(*text, "the cluster file, with the earlier run's removed regions"));
+  cluster = Plan(arguments, *text);
+  HW_TRY(cluster);
+  if (const Status kept = KeepFirstBackup(*cluster, *backup); !kept.ok())
+    return series->OfferOlder(kept.error());
+  if (const auto others = OtherSettings((*backup)->config, cluster->config); !others.empty()) {
+    fmt::print("note: the earlier run had other values of {}; see {}\n", fmt::join(others, ", "),
+               (cluster->dir / kFirstBackupFolder / kClusterFile).string());
   }
-  text = KeepFirstBackup(*cluster, arguments.backup, *text);
-  HW_TRY(text);
   if (earlier) HW_TRY(TakeCredentials(*cluster, *earlier));
   HW_TRY(WriteNew(cluster->dir / kClusterFile, text, Readers::kAnyone));
   return MakeMissingCredentials(*cluster);
 }
 
+Status StartOver(const InitArguments& arguments) {
+  if (arguments.describes_cluster || arguments.has_backup || !arguments.weights.empty())
+    return Error{ErrorCode::kInvalid, "--again changes only the id, and takes no other option"};
+  const auto cluster = ClusterFolder::Load(arguments.dir);
+  HW_TRY(cluster);
+  const Path file = cluster->dir / kClusterFile;
+  const Result<std::string> text = ReadClusterText(file);
+  HW_TRY(text);
+  HW_TRY(WriteNew(file, WithTopKey(*text, "id", NewRunId()), Readers::kAsBefore));
+  fmt::print(
+      "The run has a new id, in place of {}. Copy the file to every machine, spares too. Each then "
+      "refuses its disk from before.\n",
+      cluster->config.id.empty() ? "none" : cluster->config.id);
+  return {};
+}
+
 }  // namespace
 
 Status RunInit(const InitArguments& arguments) {
+  if (arguments.again) return StartOver(arguments);
   if (arguments.has_backup) return InitFromBackup(arguments);
   Result<std::string> text = ClusterText(arguments);
   HW_TRY(text);
@@ -194,7 +231,7 @@ void InitArguments::AddTo(const Command& command) {
       "A region, once for each, with one host or one for each machine. The default is 127.0.0.1")
       .ShowAs("NAME[=HOST,...]");
   add("--run", &run, "The run's name. The default is random");
-  add("--budget-mbit-s", &budget_mbit_s, "Each hub's WAN budget").ShowDefault();
+  add("--budget-mbit-s", &budget_mbit_s, "Each hub's WAN budget").Notes(has_budget).ShowDefault();
   add("--base-port", &base_port,
       "Each machine takes three ports from here, or two if it is alone in its region")
       .Between(1, 65534)
@@ -230,6 +267,8 @@ void AddInit(CommandLine& line) {
       line.Add("init", RunInit, "Write a cluster file and any missing credentials",
                "my-run --region north=10.0.0.1 --region east=10.1.0.1 --region west=10.2.0.1");
   arguments.AddTo(command);
+  command.Add("--again", &arguments.again,
+              "Give the run in DIR a new id, to start it over. No disk from before is served then");
 }
 
 }  // namespace headwater

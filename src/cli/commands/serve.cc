@@ -31,6 +31,7 @@ namespace {
 
 // A hub whose disk hangs never finishes stopping. A kill at any moment is safe.
 constexpr unsigned kStopLimitS = 10;
+constexpr Duration kExplainStopAfter = std::chrono::seconds(5);
 
 // It ends with a slash.
 std::string FullNameOf(const Path& folder) {
@@ -183,7 +184,7 @@ Result<HubOptions> OptionsFor(const MachineArguments& arguments) {
       .live = std::make_shared<LiveConfig>(cluster->config, *self, cluster->dir / kClusterFile),
       .self = *self,
       .machine = *machine,
-      .tls = *tls,
+      .tls = tls->InBranch(cluster->config.branch()),
       .data_dir = data,
       .runtime_dir = *runtime,
       .restarts = std::max<std::uint64_t>(*formats, 1) - 1,
@@ -222,12 +223,15 @@ Status Leave(Hub& hub, const ClusterConfig& config, const Signals& signals,
   constexpr const char* kUnfinished =
       "stopping without waiting; work that is not yet in a version may be lost";
   const Instant began = Clock::now();
-  for (StopLimit limit(config.max_staleness, hub.motion(), began); !hub.Leave();) {
-    if (signals.Wait(std::chrono::milliseconds(20)) == SIGINT) {
-      spdlog::warn(kUnfinished);
-      return {};
-    }
+  bool has_explained = false;
+  for (StopLimit limit(config.max_staleness, hub.motion(), began);;) {
+    if (const std::optional<Status> left = hub.Leave()) return *left;
+    if (signals.Wait(std::chrono::milliseconds(20)) == SIGINT)
+      return Error{ErrorCode::kCancelled, kUnfinished};
     const Instant now = Clock::now();
+    if (now >= began + kExplainStopAfter && !std::exchange(has_explained, true))
+      spdlog::info(
+          "the stop waits for the hub's last verdicts, or for a spare; SIGINT ends it now");
     limit.Note(hub.motion(), now);
     if (now < (arguments.has_stop_s ? began + FromSeconds(arguments.stop_s) : limit.end()))
       continue;
@@ -235,7 +239,6 @@ Status Leave(Hub& hub, const ClusterConfig& config, const Signals& signals,
                  fmt::format("the stop isn't over after {:.0f} s, so it is {}",
                              ToSeconds(now - began), kUnfinished)};
   }
-  return {};
 }
 
 }  // namespace

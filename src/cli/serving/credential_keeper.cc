@@ -231,7 +231,7 @@ void CredentialKeeper::Trust() {
 
 void CredentialKeeper::Look() {
   // Its own region's sites stay until the hub has left, so that they get their last verdicts.
-  RefuseRemovedRegions(*live_->get(), tls_, tls_.identity().region);
+  AdmitOnlyRegionsOf(*live_->get(), tls_, tls_.identity().region);
   if (const Status refreshed = tls_.Refresh(); !refreshed.ok()) {
     Warn("ignoring " + refreshed.error().message);
   }

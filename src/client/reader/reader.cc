@@ -7,6 +7,7 @@
 
 #include "base/convert.h"
 #include "base/try.h"
+#include "client/reader/open_reader.h"
 #include "client/reader/public_forms.h"
 #include "client/reader/striped_read.h"
 #include "client/reader/version_hold.h"
@@ -344,9 +345,14 @@ Result<Model> StreamModel(Reader& reader, std::optional<std::uint64_t> number, c
 Result<std::unique_ptr<Reader>> Reader::Open(HubAddress hub, std::chrono::milliseconds timeout) {
   auto tls = TlsContext::Load(hub.credentials);
   HW_TRY(tls);
-  auto addresses = AddressBook::Parse(hub.address);
+  return OpenReader(*std::move(tls), hub.address, timeout);
+}
+
+Result<std::unique_ptr<Reader>> OpenReader(TlsContext tls, const std::string& address,
+                                           std::chrono::milliseconds timeout) {
+  auto addresses = AddressBook::Parse(address);
   HW_TRY(addresses);
-  auto reader = std::make_unique<HubReader>(*std::move(tls), *std::move(addresses), timeout);
+  auto reader = std::make_unique<HubReader>(std::move(tls), *std::move(addresses), timeout);
   HW_TRY(reader->Connect());
   return std::unique_ptr<Reader>(std::move(reader));
 }

@@ -43,6 +43,11 @@ class Contributor {
   [[nodiscard]] Intake intake() const { return situation_.intake; }
   // Whether intake is limited, and every update that was taken has its verdict.
   [[nodiscard]] bool at_rest() const { return !more_to_seal() && outbox_.empty(); }
+  // Whether it has taken an update that has no verdict yet.
+  [[nodiscard]] bool has_work() const {
+    return region_.view().open_base || sealing_ || (adoption_ && adoption_->dropped) ||
+           !outbox_.empty();
+  }
   // Whether it or the ledger has work that no closing version has followed yet.
   [[nodiscard]] bool unclosed() const;
 

@@ -12,19 +12,22 @@ class Departure {
   // `took_part` is false if no leader has ever counted on this hub, or granted it anything.
   void Begin(Instant now, bool took_part) { end_at_ = took_part ? now + kLeaderWait : now; }
 
-  // `may_go` is the word of the leader's newest agenda.
-  void Note(Instant now, bool has_leader, bool may_go) {
-    if (!end_at_ || done(now)) return;
+  // `may_go` is the word of the leader's newest agenda. `owes` is as in done.
+  void Note(Instant now, bool has_leader, bool may_go, bool owes) {
+    if (!end_at_ || done(now, owes)) return;
     if (may_go && !released_) end_at_ = now + kLinger;
     if (!may_go && (has_leader || released_)) end_at_ = now + kLeaderWait;
     released_ = may_go;
   }
 
   [[nodiscard]] bool begun() const { return end_at_.has_value(); }
-  [[nodiscard]] bool done(Instant now) const { return end_at_ && now >= *end_at_; }
+  // A hub that owes its sites a verdict waits for a leader without end. Its process has the limit.
+  [[nodiscard]] bool done(Instant now, bool owes) const {
+    return end_at_ && !owes && now >= *end_at_;
+  }
 
  private:
-  // Longer than an election. Without a majority, nothing can be judged.
+  // Longer than an election, since a new leader may need this hub's shards and vote.
   static constexpr Duration kLeaderWait = std::chrono::seconds(4);
   // For the last verdicts and agendas to leave the machine.
   static constexpr Duration kLinger = std::chrono::milliseconds(300);

@@ -70,6 +70,7 @@ void Head::BeginShift(RegionalTier& region, std::uint64_t nonce) {
   lockstep_ = Lockstep(config_.stripes, serving_.shown());
   serving_.Suspend();
   current_ = false;
+  restocking_ = {};
   TakeRegion();
   contributor_->SetIntake(kept_intake);
   ledger_lags_ = awake_ = true;
@@ -169,9 +170,18 @@ void Head::Advance() {
     if (leading_.Advance({current_, complete, departure_.begun()})) pacer_.Hurry();
     current_ = IsCurrent();
     Report();
-    departure_.Note(context_.now(), agreement_.leader().has_value(), agenda_.may_go());
+    Restock();
+    departure_.Note(context_.now(), agreement_.leader().has_value(), agenda_.may_go(), Owes());
   }
   SendOrders();
+}
+
+void Head::Restock() {
+  if (restocking_.done() || !reports_.complete() || !agreement_.recovered()) return;
+  if (config_.voters().has(self_) && !agreement_.voting()) return;
+  if (context_.ledger.version() && !serving()) return;
+  if (const std::optional<VersionNumber> newest = leaders_version())
+    restocking_.Advance(context_.ledger, reports_, *newest);
 }
 
 void Head::SeekFirstWeights() {

@@ -17,6 +17,7 @@
 #include "global/head/needed_payloads.h"
 #include "global/head/quarantine_desk.h"
 #include "global/head/report_pacer.h"
+#include "global/head/restocking.h"
 #include "global/head/serving.h"
 #include "global/head/shown.h"
 #include "global/head/site_claims.h"
@@ -91,7 +92,10 @@ class Head : private AgreementHost {
   // Gets the last delta judged, and gives up its shards and the lead. It can't be undone.
   void Leave();
   // Whether it has done so, or waiting longer won't help.
-  [[nodiscard]] bool left() const { return departure_.done(context_.now()); }
+  [[nodiscard]] bool left() const { return departure_.done(context_.now(), Owes()); }
+  [[nodiscard]] bool has_work() const { return contributor_->has_work(); }
+  // Whether every disk of this shift has all that one before it may have had, pins included.
+  [[nodiscard]] bool stocked() const { return restocking_.done() && history_.Lacking().empty(); }
 
   [[nodiscard]] HistoryDesk& history() { return history_; }
   [[nodiscard]] DataDesk& data() { return data_; }
@@ -167,6 +171,9 @@ class Head : private AgreementHost {
   [[nodiscard]] bool IsCurrent() const;
   [[nodiscard]] bool MayAskForGrant() const;
   [[nodiscard]] LedgerIndex WholeAt() const;
+  // The others judge nothing of a removed region.
+  [[nodiscard]] bool Owes() const { return !at_rest() && !config_.regions[self_].removed; }
+  void Restock();
   proto::Report MakeReport();
   void Report();
 
@@ -199,6 +206,7 @@ class Head : private AgreementHost {
   proto::Agenda agenda_;
   Leading leading_;
   Departure departure_;
+  Restocking restocking_;
 
   bool awake_ = true;
   bool ledger_lags_ = true;  // As in proto::Course.

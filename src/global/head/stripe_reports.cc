@@ -51,6 +51,15 @@ bool StripeReports::Reach(VersionNumber version) const {
   });
 }
 
+// A stripe says where it rebuilds from only if it rebuilds its newest version or its applied one.
+bool StripeReports::Store(VersionNumber version) const {
+  return All([version](const Report& report) {
+    return report.has_rebuilds_from() &&
+           (report.has_rebuilds_version() ? report.rebuilds_version() : report.applied()) >=
+               version;
+  });
+}
+
 VersionNumber StripeReports::rebuilds_from() const {
   if (!All(&Report::has_rebuilds_from)) return UINT64_MAX;
   return std::ranges::max_element(reports_, {}, &Report::rebuilds_from)->rebuilds_from();

@@ -24,6 +24,8 @@ class StripeReports {
   [[nodiscard]] bool Rebuild(VersionNumber version) const;
   // Whether every stripe has applied it or a later one, or could.
   [[nodiscard]] bool Reach(VersionNumber version) const;
+  // Whether each disk rebuilds that version, or a later one.
+  [[nodiscard]] bool Store(VersionNumber version) const;
   // The first of the recent versions that every stripe rebuilds.
   [[nodiscard]] VersionNumber rebuilds_from() const;
   [[nodiscard]] bool LackKept(VersionNumber version) const;

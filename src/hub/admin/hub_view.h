@@ -36,6 +36,8 @@ class HubView {
   virtual proto::Picture Look(const proto::Look& look) = 0;
   // The low half of Ledger::origin. It never waits, and fails only while the ledger is empty.
   virtual Result<std::uint64_t> Origin() = 0;
+  // The text that it last took anything from. It never waits.
+  virtual std::string ClusterFile() = 0;
   virtual Result<Version> Newest() = 0;
   // As Ledger::TensorsToExport. Only for a hub that has a version.
   virtual Result<std::vector<TensorSpec>> Tensors() = 0;

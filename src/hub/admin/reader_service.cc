@@ -136,6 +136,8 @@ class Conversation {
         return Send(Find(question.find()));
       case proto::Question::kAcknowledgedWithinMs:
         return Send(Acknowledged(std::chrono::milliseconds(question.acknowledged_within_ms())));
+      case proto::Question::kAccess:
+        return Send(Access());
       case proto::Question::kVouch:
         return Send(Vouch());
       case proto::Question::kBegin:
@@ -149,6 +151,13 @@ class Conversation {
       default:
         return Error{ErrorCode::kInvalid, "an unknown question"};
     }
+  }
+
+  [[nodiscard]] proto::Answer Access() const {
+    proto::Answer answer;
+    answer.mutable_access()->set_cluster_file(hub_->ClusterFile());
+    answer.mutable_access()->set_revocations(channel_->revocations());
+    return answer;
   }
 
   Result<proto::Answer> Entries(const proto::Question::Entries& wanted) {

@@ -18,6 +18,7 @@ struct Ending {
 
   std::string cause;  // Follows "the hub stops here, as".
   Next next = Next::kStartAgain;
+  bool loses_work = false;  // Its hub has taken updates that have no verdict yet.
 };
 
 }  // namespace headwater

@@ -32,15 +32,23 @@ HeadLife::Effects HeadLife::OnTick(const Facts& facts, Instant now) {
        .granted = progress_.incarnation,
        .outranked_by = aside ? std::optional(Standing::OfRank(facts.outranked_by)) : std::nullopt},
       now);
-  Effects effects{.ending = OwnEnding(facts)};
+  const bool has_work = progress_.has_work || facts.has_open_delta;
+  Effects effects;
   if (std::exchange(aside_, aside) != aside) effects.aside = aside;
-  if (effects.ending) return effects;
-  const Title title{facts.has_crew ? progress_.incarnation : 0, candidacy_.standing().rank()};
+  // The workers must first hear that their work is judged.
+  if (has_work || !told_.has_work) effects.ending = OwnEnding(facts, has_work);
+  if (effects.ending) {
+    effects.ending->loses_work = has_work;
+    return effects;
+  }
+  const std::uint64_t incarnation = facts.has_crew ? progress_.incarnation : 0;
+  const Title title{incarnation, candidacy_.standing().rank(), has_work,
+                    progress_.stocked && incarnation != 0};
   if (std::exchange(told_, title) != title) effects.title = title;
   return effects;
 }
 
-std::optional<Ending> HeadLife::OwnEnding(const Facts& facts) const {
+std::optional<Ending> HeadLife::OwnEnding(const Facts& facts, bool has_work) const {
   if (candidacy_.withdraws())
     return Ending{"the other regions work with another head of this one", Ending::Next::kWithdraw};
   if (progress_.superseded)
@@ -51,10 +59,10 @@ std::optional<Ending> HeadLife::OwnEnding(const Facts& facts) const {
                               progress_.estrangement, rules_.disk),
                   Ending::Next::kExit};
   }
-  if (progress_.left)
-    return Ending{progress_.at_rest ? "it was asked to" : "it was asked to, and no leader answers"};
+  if (progress_.left) return Ending{"it was asked to"};
   if (leaving_ && !facts.has_crew) return Ending{"it was asked to, and lacks a stripe"};
-  if (leaving_ && facts.stalled) return Ending{"it was asked to, and its disk holds it up"};
+  if (leaving_ && facts.stalled && !has_work)
+    return Ending{"it was asked to, and its disk holds it up"};
   return std::nullopt;
 }
 

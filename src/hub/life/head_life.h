@@ -30,7 +30,8 @@ class HeadLife {
     bool disk_failing = false;
     bool superseded = false;
     bool left = false;
-    bool at_rest = false;
+    bool has_work = false;  // These two as in Head.
+    bool stocked = false;
     std::string estrangement;  // Why a majority will never work with it, if that is so.
   };
 
@@ -43,12 +44,15 @@ class HeadLife {
     bool has_sites = false;
     std::uint64_t claimed = 0;
     std::uint64_t outranked_by = 0;  // As in MeshReport.
+    bool has_open_delta = false;
   };
 
-  // For the mesh and the claim of every stripe of the hub.
+  // For the mesh, the claim and the stop of every stripe of the hub.
   struct Title {
     std::uint64_t incarnation = 0;
     std::uint64_t rank = 0;
+    bool has_work = false;
+    bool stocked = false;
 
     friend bool operator==(const Title&, const Title&) = default;
   };
@@ -64,7 +68,10 @@ class HeadLife {
 
   void OnProgress(Progress progress);
   // Its Head has left the last shift, whose incarnation no new worker may claim.
-  void OnShiftEnded() { progress_.incarnation = 0; }
+  void OnShiftEnded() {
+    progress_.incarnation = 0;
+    progress_.has_work = progress_.stocked = false;
+  }
   // Its new workers have yet to hear their title.
   void OnShiftBegun() {
     told_ = {};
@@ -75,7 +82,7 @@ class HeadLife {
   [[nodiscard]] Effects OnTick(const Facts& facts, Instant now);
 
  private:
-  [[nodiscard]] std::optional<Ending> OwnEnding(const Facts& facts) const;
+  [[nodiscard]] std::optional<Ending> OwnEnding(const Facts& facts, bool has_work) const;
 
   Rules rules_;
   Candidacy candidacy_;

@@ -13,6 +13,13 @@ namespace {
 constexpr const char* kStarting = "it is starting, and checks its disk";
 constexpr const char* kSpare = "it is a spare";
 
+Status Unjudged(std::string_view cause) {
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("work that is not yet in a version may be lost: the hub stopped before "
+                           "it had its last verdict, as {}",
+                           cause)};
+}
+
 }  // namespace
 
 LifeCycle::LifeCycle(Rules rules) : rules_(std::move(rules)), waiting_for_(kStarting) {}
@@ -24,7 +31,7 @@ LifeCycle::Effects LifeCycle::OnTick(const Facts& facts, Instant now) {
     Fail({ErrorCode::kRefused, fmt::format("{} {}", rules_.disk, kOfAnEarlierStart)}, effects);
     return effects;
   }
-  Follow(facts.stint, effects);
+  if (!hands_over_) Follow(facts.stint, effects);
   if (!facts.stint) return effects;
   // Only now, since a stripe that still ran would write the counter that a record removes.
   KeepDisk(facts, now, effects);
@@ -38,7 +45,8 @@ LifeCycle::Effects LifeCycle::OnTick(const Facts& facts, Instant now) {
     stage_ = Stage::kGathering;
     effects.emplace_back(*assignment_);
   } else if (stage_ == Stage::kServing && facts.offered) {
-    const Effects ended = OnEnded({"a head has started anew", Ending::Next::kAwaitHead});
+    const Effects ended =
+        OnEnded({"a head has started anew", Ending::Next::kAwaitHead, /*loses_work=*/true});
     effects.insert(effects.end(), ended.begin(), ended.end());
   }
   return effects;
@@ -71,7 +79,7 @@ void LifeCycle::Follow(const std::optional<Stint>& stint, Effects& effects) {
 // An older claim on the disk is safe: after a restart it only loses, or is fenced again.
 void LifeCycle::KeepDisk(const Facts& facts, Instant now, Effects& effects) {
   const Place place{facts.stint.value().claim, facts.start};
-  if (rules_.has_spares && place != facts.on_disk && now >= record_at_)
+  if (rules_.has_spares && (place != facts.on_disk || facts.nameless_copy) && now >= record_at_)
     effects.emplace_back(Record{place});
   if (std::exchange(may_be_drained_, held_ == StripeId(0)) && !may_be_drained_)
     effects.emplace_back(ForgetDrain());
@@ -126,6 +134,7 @@ LifeCycle::Effects LifeCycle::OnEnded(const Ending& ending) {
       break;
   }
   effects.emplace_back(Log{spdlog::level::warn, "the hub stops here, as " + ending.cause});
+  if (finishing_) outcome_ = ending.loses_work ? Unjudged(ending.cause) : Status();
   if (ending.next == Ending::Next::kAwaitHead && !finishing_) {
     stage_ = Stage::kGathering;
     waiting_for_ = kStarting;
@@ -141,7 +150,6 @@ LifeCycle::Effects LifeCycle::OnEnded(const Ending& ending) {
   return effects;
 }
 
-// It ends once the spare's hub is whole, since that ends its stint.
 LifeCycle::Effects LifeCycle::OnVacated(bool to_a_spare, Instant now) {
   Effects effects;
   lend_until_ = now + kLongestHandover;
@@ -173,14 +181,46 @@ LifeCycle::Effects LifeCycle::OnDiskLost() {
 }
 
 LifeCycle::Effects LifeCycle::OnLeave(Lending lending, Instant now) {
-  if (stage_ == Stage::kServing)
-    return std::exchange(finishing_, true) ? Effects() : Effects{Finish()};
+  if (over_) return {};
+  if (stage_ == Stage::kServing) {
+    if (std::exchange(finishing_, true)) return {};
+    // Only an ending can say otherwise.
+    outcome_ = Unjudged("another machine took its stripe");
+    return {Finish()};
+  }
+  if (hands_over_) return HandOver(lending, now);
   // A new worker may need this disk to hand in its hub's work.
   if (!lend_until_) lend_until_ = now + rules_.takeover;
-  const bool lends = lending == Lending::kUnderWay ||
-                     ((hands_over_ || lending == Lending::kPossible) && now < *lend_until_);
+  const bool lends =
+      lending == Lending::kUnderWay || (lending == Lending::kPossible && now < *lend_until_);
   if (!lends) over_ = true;
   return {};
+}
+
+LifeCycle::Effects LifeCycle::HandOver(Lending lending, Instant now) {
+  if (lend_until_ == Instant::max()) return {};
+  switch (lending) {
+    case Lending::kUnderWay:
+    case Lending::kOwed:
+      lend_until_ = now + kLongestHandover;
+      return {};
+    case Lending::kInVain:
+      outcome_ = Error{ErrorCode::kIo,
+                       fmt::format("the spare's disk can't store the stripe, so keep {}, and serve "
+                                   "it again",
+                                   rules_.disk)};
+      [[fallthrough]];
+    case Lending::kDone:
+      over_ = true;
+      return {};
+    case Lending::kNo:
+    case Lending::kPossible:
+      break;
+  }
+  if (now < lend_until_) return {};
+  over_ = true;
+  return {Log{spdlog::level::warn,
+              fmt::format("no spare has taken over, so the hub still needs {}", rules_.disk)}};
 }
 
 std::string LifeCycle::waiting_for() const { return waiting_for_ == kSpare ? "" : waiting_for_; }

@@ -48,9 +48,10 @@ class LifeCycle {
     std::optional<Stint> stint;
     std::uint64_t start = 0;
     Place on_disk;
-    bool outlived = false;  // This is a spare, and machine 0 is of a later start.
-    bool offered = false;   // A head has dialled it, and that link is not taken yet.
-    std::string conflict;   // With another machine's cluster file.
+    bool outlived = false;       // This is a spare, and machine 0 is of a later start.
+    bool offered = false;        // A head has dialled it, and that link is not taken yet.
+    std::string conflict;        // With another machine's cluster file.
+    bool nameless_copy = false;  // It keeps a copy on a disk that doesn't name the run.
   };
 
   struct Failure {
@@ -107,7 +108,7 @@ class LifeCycle {
   using Effects = std::vector<Effect>;
 
   static constexpr Duration kRetryAfter = std::chrono::seconds(1);
-  // A machine that has handed its stripe over stays this long at most, unless a loan is under way.
+  // A machine that has handed its stripe over stays this long for a spare that isn't at work on it.
   static constexpr Duration kLongestHandover = std::chrono::seconds(6);
 
   explicit LifeCycle(Rules rules);
@@ -132,12 +133,15 @@ class LifeCycle {
   [[nodiscard]] Stage stage() const { return stage_; }
   // Whether the process has nothing more to do. The driver then closes what is still open.
   [[nodiscard]] bool over() const { return over_; }
+  // Fails if the stop has left something undone.
+  [[nodiscard]] const Status& outcome() const { return outcome_; }
   // Why it doesn't serve. Empty at a spare that has no trouble.
   [[nodiscard]] std::string waiting_for() const;
 
  private:
   void Follow(const std::optional<Stint>& stint, Effects& effects);
   void KeepDisk(const Facts& facts, Instant now, Effects& effects);
+  [[nodiscard]] Effects HandOver(Lending lending, Instant now);
   void Rest(Instant until, Effects& effects);
   void Fail(Error cause, Effects& effects);
   void WaitFor(const std::string& cause, Effects& effects);
@@ -155,6 +159,7 @@ class LifeCycle {
   std::optional<Instant> lend_until_;  // Unless a loan has begun.
   bool hands_over_ = false;
   bool over_ = false;
+  Status outcome_;
   std::string waiting_for_;
 };
 

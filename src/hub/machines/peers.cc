@@ -86,6 +86,8 @@ Frame FrameOf(const Stance& stance, std::uint64_t start, const proto::MachineFil
   if (stance.vacates) frame.mutable_stance()->set_vacates(*stance.vacates);
   frame.mutable_stance()->set_listens(stance.listens);
   frame.mutable_stance()->set_takes_over(stance.takes_over);
+  frame.mutable_stance()->set_stocked(stance.stocked);
+  frame.mutable_stance()->set_cannot_store(stance.cannot_store);
   if (stance.drained) frame.mutable_stance()->set_drained(*stance.drained);
   if (stance.shown) {
     frame.mutable_stance()->mutable_shown()->set_entries(stance.shown->entries);
@@ -114,7 +116,9 @@ Stance StanceIn(const Frame::Stance& told) {
       .copies = {SetOf(told.copies_kept()), SetOf(told.copies_warm()), told.takes_copies()},
       .slow_disk = told.slow_disk(),
       .listens = told.listens(),
-      .takes_over = told.takes_over()};
+      .takes_over = told.takes_over(),
+      .stocked = told.stocked(),
+      .cannot_store = told.cannot_store()};
   if (told.has_vacates()) stance.vacates = told.vacates();
   if (told.has_drained()) stance.drained = told.drained();
   if (told.has_shown()) stance.shown = Shown{told.shown().entries(), told.shown().version()};
@@ -277,6 +281,10 @@ std::string Peers::Mismatch(const Frame::Hello& hello) const {
     return fmt::format("the cluster file of machine {} has {} = {}, and that of machine {} has {}",
                        hello.from(), what, theirs, self_, ours);
   };
+  if (hello.run_id() != config_.id) {
+    return fmt::format("the cluster files of machines {} and {} have the id of different runs",
+                       hello.from(), self_);
+  }
   if (hello.stripes() != config_.stripes)
     return differ("stripes", hello.stripes(), config_.stripes);
   if (hello.from() >= listed().size() || (hello.from() == self_ && !hello.has_loan())) {
@@ -353,6 +361,7 @@ std::shared_ptr<PeerLink> Peers::Dial(MachineId machine, Frame::Hello hello) {
   hello.set_from(self_);
   hello.set_to(machine);
   hello.set_stripes(config_.stripes);
+  hello.set_run_id(config_.id);
   Frame frame;
   *frame.mutable_hello() = std::move(hello);
   auto link = PeerLink::Dial(io_, tls_, listed()[machine].peer_address, silence_);
@@ -433,9 +442,22 @@ bool Peers::outlived() const {
   return self_ >= config_.stripes && own_start_ != 0 && own_start_ < newest_start_;
 }
 
-void Peers::RaiseIncarnation(std::uint64_t serial, std::uint64_t incarnation) {
+void Peers::RaiseIncarnation(std::uint64_t serial, std::uint64_t incarnation, bool stocked) {
   const std::scoped_lock lock(mutex_);
-  if (serial == placement_.stint()) placement_.RaiseIncarnation(incarnation);
+  if (serial != placement_.stint()) return;
+  placement_.RaiseIncarnation(incarnation);
+  placement_.NoteStocked(stocked);
+}
+
+bool Peers::restocking() const {
+  const std::scoped_lock lock(mutex_);
+  const Stance stance = placement_.stance();
+  return stance.claim && !stance.stocked;
+}
+
+void Peers::OnDiskFailed() {
+  const std::scoped_lock lock(mutex_);
+  placement_.OnDiskFailed();
 }
 
 void Peers::Supersede(std::uint64_t serial) {

@@ -36,7 +36,7 @@ class Peers {
   // Whether this is a spare, and machine 0 is of a later start.
   [[nodiscard]] bool outlived() const;
   // These four do nothing once that stint is over.
-  void RaiseIncarnation(std::uint64_t serial, std::uint64_t incarnation);
+  void RaiseIncarnation(std::uint64_t serial, std::uint64_t incarnation, bool stocked);
   void Supersede(std::uint64_t serial);
   void Withdraw(std::uint64_t serial);
   bool Vacate(std::uint64_t serial);
@@ -44,6 +44,9 @@ class Peers {
   void NoteShown(std::uint64_t serial, const Shown& shown, bool serves);
   [[nodiscard]] std::optional<Shown> ShownElsewhere() const;
   [[nodiscard]] bool MayHaveReplacedDisk() const;
+  void OnDiskFailed();
+  // Whether it holds a stripe, and its hub isn't stocked with it.
+  [[nodiscard]] bool restocking() const;
   // Takes the state of its disk, as Placement::OnDisk does.
   [[nodiscard]] bool ShouldGiveUp(std::optional<Instant> trouble_since);
   [[nodiscard]] bool HearsWillingSpare() const;

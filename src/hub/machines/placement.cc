@@ -47,7 +47,7 @@ void Placement::OnHeard(MachineId from, const Stance& stance) {
 // machine has. So it stays while it can work, and borrows what the better claim has on its disk.
 bool Placement::HoldsOn() const {
   const Claim& claim = claim_.value();
-  if (!at_work_ || claim.stripe == 0 || claim.incarnation != 0) return false;
+  if (!at_work_ || claim.stripe == 0 || claim.incarnation != 0 || cannot_store_) return false;
   const auto lasted = [this](Duration since) { return clock_.now() - since >= rules_.takeover; };
   return !lasted(as_linked_at_) && !(trouble_ && lasted(troubled_at_));
 }
@@ -80,6 +80,13 @@ void Placement::OnDisk(std::optional<Instant> trouble_since) {
   if (std::exchange(trouble_, trouble_since) != trouble_since) troubled_at_ = clock_.now();
 }
 
+// A disk may have room for steps and none for the weights, so that no one trouble lasts.
+void Placement::OnDiskFailed() {
+  if (!claim_ || stocked_) return;
+  if (!first_failed_at_) first_failed_at_ = clock_.now();
+  cannot_store_ = clock_.now() - *first_failed_at_ >= rules_.takeover;
+}
+
 void Placement::OnWan(bool isolated) {
   isolated_at_ = isolated ? std::optional(isolated_at_.value_or(clock_.now())) : std::nullopt;
   if (!isolated) unfound_since_.reset();
@@ -87,7 +94,10 @@ void Placement::OnWan(bool isolated) {
 
 void Placement::OnWork(bool at_work) {
   at_work_ = at_work;
-  if (!at_work) isolated_at_.reset();
+  if (!at_work) {
+    isolated_at_.reset();
+    stocked_ = false;
+  }
   if (at_work && !unfound_since_) unfound_since_ = clock_.now();
 }
 
@@ -176,6 +186,13 @@ void Placement::RaiseIncarnation(std::uint64_t incarnation) {
   if (claim_) claim_->incarnation = std::max(claim_->incarnation, incarnation);
 }
 
+void Placement::NoteStocked(bool stocked) {
+  stocked_ = stocked;
+  if (!stocked) return;
+  first_failed_at_.reset();
+  cannot_store_ = false;
+}
+
 void Placement::NoteShown(const Shown& shown, bool serves) {
   shown_.Raise(shown);
   serves_ = serves;
@@ -201,7 +218,10 @@ void Placement::Withdraw() {
   Supersede();
 }
 
-bool Placement::Vacate() { return vacates_ = HearsWillingSpare() && MayBeSpared(); }
+bool Placement::Vacate() {
+  vacated_ = HearsWillingSpare() && MayBeSpared() ? claim_ : std::nullopt;
+  return vacated_.has_value();
+}
 
 // In a bare majority no spare could recover, and the run needs this head's own disk.
 bool Placement::MayBeSpared() const { return claim_.value().stripe != 0 || replicas_.in_reach; }
@@ -216,7 +236,7 @@ void Placement::Yield() {
 
 Stance Placement::stance() const {
   if (StandsBack() || AwaitsNewHead()) return {};
-  if (vacates_) return claim_ ? Stance{.vacates = claim_->stripe} : Stance();
+  if (vacated_) return claim_ ? Stance{.vacates = claim_->stripe} : Stance();
   const bool heads = claim_ && claim_->stripe == 0;
   return {.claim = claim_,
           .willing = !claim_ && clock_.now() >= std::max(unwilling_until_, rests_until_),
@@ -230,7 +250,9 @@ Stance Placement::stance() const {
           .slow_disk = slowness_ >= kSlowerThanSpare / 10,
           .listens = !settled_,
           .takes_over = TakesOver(),
-          .drained = drained_};
+          .drained = drained_,
+          .stocked = stocked_,
+          .cannot_store = cannot_store_};
 }
 
 std::optional<StripeId> Placement::StripeToScout() const {
@@ -270,7 +292,7 @@ std::optional<Stint> Placement::SettledStint() const {
 }
 
 Lending Placement::LendingWith(bool loan_open) const {
-  if (vacates_) return loan_open ? Lending::kUnderWay : Lending::kPossible;
+  if (vacated_) return LendingToHeir(loan_open);
   const std::optional<Claim> own = stance().claim;
   if (!own || own->stripe == 0 || rules_.machines == rules_.stripes) return Lending::kNo;
   if (!settled()) return Lending::kPossible;
@@ -280,6 +302,21 @@ Lending Placement::LendingWith(bool loan_open) const {
       return loan_open ? Lending::kUnderWay : Lending::kPossible;
   }
   return Lending::kNo;
+}
+
+Lending Placement::LendingToHeir(bool loan_open) const {
+  const StripeId stripe = vacated_.value().stripe;
+  const std::optional<MachineId> holder = HolderOf(stripe);
+  if (!holder) return Lending::kPossible;
+  const Stance heir = StanceOf(*holder).value();
+  if (heir.cannot_store) return Lending::kInVain;
+  if (loan_open) return Lending::kUnderWay;
+  if (heir.stocked) return Lending::kDone;
+  // A new head that can't recover needs this machine back, and soon.
+  const bool can_work = stripe != 0 || heir.takes_over || heir.claim.value().incarnation != 0;
+  return can_work && std::ranges::all_of(holders(), &std::optional<MachineId>::has_value)
+             ? Lending::kOwed
+             : Lending::kPossible;
 }
 
 bool Placement::TakesOrders(MachineId head, StripeId stripe) const {
@@ -330,7 +367,8 @@ void Placement::Become(std::optional<Claim> claim) {
   isolated_at_.reset();
   scouted_.reset();
   drained_.reset();
-  serves_ = has_served_ = at_work_ = false;
+  first_failed_at_.reset();
+  serves_ = stocked_ = has_served_ = at_work_ = cannot_store_ = false;
   ++stint_;
 }
 

@@ -22,8 +22,16 @@ struct Stint {
   std::optional<Claim> claim;  // Empty at a spare.
 };
 
-// Whether a new worker that keeps this machine's stripe copies it from this machine's disk.
-enum class Lending : std::uint8_t { kNo, kPossible, kUnderWay };
+// Whether a new holder of this machine's stripe copies it from this machine's disk.
+enum class Lending : std::uint8_t {
+  kNo,
+  kPossible,
+  kUnderWay,
+  // The rest are for a machine that has vacated its stripe.
+  kOwed,    // The new holder is in a whole hub, which isn't stocked yet.
+  kInVain,  // It can't store the stripe.
+  kDone,
+};
 
 // Whether the other regions have as many replicas as a new head needs to recover.
 struct OtherReplicas {
@@ -79,6 +87,8 @@ class Placement {
   void OnRefused(MachineId by);
   // When the trouble began that its disk has now, if it has any.
   void OnDisk(std::optional<Instant> trouble_since);
+  // Its disk has refused a call.
+  void OnDiskFailed();
   // Whether its stripe is at work, and has no link to any other region.
   void OnWan(bool isolated);
   void OnOtherReplicas(const OtherReplicas& replicas) { replicas_ = replicas; }
@@ -95,6 +105,8 @@ class Placement {
 
   // The hub is whole under this incarnation of the ledger, with this machine in it.
   void RaiseIncarnation(std::uint64_t incarnation);
+  // As in Stance.
+  void NoteStocked(bool stocked);
   // What its head has shown, and whether that serves.
   void NoteShown(const Shown& shown, bool serves);
   // Whether its head is drained, from the head's start on.
@@ -156,6 +168,7 @@ class Placement {
   void GiveWayIfCutOff();
   void Become(std::optional<Claim> claim);
   [[nodiscard]] bool HoldsOn() const;
+  [[nodiscard]] Lending LendingToHeir(bool loan_open) const;
   [[nodiscard]] bool TakesOver() const;
   [[nodiscard]] bool AwaitsNewHead() const;
   [[nodiscard]] bool MayBeSpared() const;
@@ -171,7 +184,11 @@ class Placement {
   bool settled_ = false;
   bool at_work_ = false;
   std::optional<Duration> unfound_since_;  // Its work began then, and it has had no link since.
-  bool vacates_ = false;
+  std::optional<Claim> vacated_;
+  bool stocked_ = false;
+  std::optional<Duration>
+      first_failed_at_;  // Its disk, since it last took a stripe or was stocked.
+  bool cannot_store_ = false;
   Duration claimed_at_{};
   bool claimed_warm_ = false;
   std::optional<Duration> superseded_at_;  // While it listens.

@@ -8,7 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLedgerTakes = 600ms;
-constexpr Duration kLeavesUnanswered = 10s;
+// Stands for StopLimit, which a loan or a fetch puts off.
+constexpr Duration kStopLimit = 10s;
 constexpr Duration kStallsAfter = 5s;
 // `serve` ends by an alarm if its threads hang.
 constexpr Duration kAlarm = 10s;
@@ -51,10 +52,18 @@ void HubProcess::Tick() {
   }
   if (asked_to_stop_) DoAtOnce(life_.OnLeave(placement_.LendingWith(false), world_.now()));
   if (Work() && !life_.over()) TickLife();
-  if (!life_.over()) return;
+  if (asked_to_stop_) stopping_for_ += kTick;
+  if (!life_.over()) {
+    if (stopping_for_ >= kStopLimit + (serves() ? Duration() : kLongestFetch))
+      exited_ = failed_ = true;
+    return;
+  }
   World::Require(asked_to_stop_ || !effects_.empty(), "a process ended, and gave no cause");
   if (!over_at_) over_at_ = world_.now();
   exited_ = effects_.empty() || world_.now() >= *over_at_ + kAlarm;
+  World::Require(
+      !exited_well() || served_under_ == 0 || region_.grants[served_under_ - 1].handed_in,
+      "a process exited with 0, and its hub's work wasn't judged");
 }
 
 std::optional<Instant> HubProcess::TroubleSince() const {
@@ -89,6 +98,8 @@ void HubProcess::TickPeers() {
   }
   announced_ = placement_.stance();
   CheckClaim(announced_.claim);
+  World::Require(!ready() || host_.stores[announced_.claim.value().stripe],
+                 "a machine is ready, and its disk lacks its stripe");
   if (offer_ && (!announced_.claim || offer_->ended())) offer_.reset();
   for (; !calls_.empty(); calls_.pop_front()) {
     auto& [stripe, link] = calls_.front();
@@ -119,7 +130,8 @@ void HubProcess::OnFrame(StripeId from, const Frame& frame) {
   } else if (std::holds_alternative<Leaving>(frame)) {
     if (head_ && crew_.value().whole()) Do(LifeCycle::Finish());
   } else if (const auto* title = std::get_if<HeadLife::Title>(&frame)) {
-    Raise(title->incarnation);
+    Raise(*title);
+    if (worker_) worker_->has_work = title->has_work;
   } else {
     World::Require(!renewed_at_, "a worker got orders between two shifts");
     worker_.value().whole = std::holds_alternative<WholeShift>(frame);
@@ -150,20 +162,32 @@ void HubProcess::TickControl(Head& head) {
   const bool works = HubWorks() && !progress.superseded;
   if (head.leaving || (works && !granted)) head.waited += kTick;
   if (head.leaving && granted && works && head.waited >= kLedgerTakes) {
-    region_.grants[progress.incarnation - 1].handed_in = progress.at_rest = true;
+    region_.grants[progress.incarnation - 1].handed_in = true;
+    progress.has_work = false;
   } else if (!head.leaving && !granted && head.waited >= kLedgerTakes && works) {
     region_.grants.push_back({.hub = head.hub});
     progress.incarnation = region_.grants.size();
-    progress.whole = progress.votes = true;
+    progress.whole = progress.votes = progress.has_work = true;
     head.waited = {};
     world_.Trace(self_, "gets grant " + std::to_string(progress.incarnation));
   }
-  progress.left =
-      head.leaving && (!granted || progress.at_rest || head.waited >= kLeavesUnanswered);
+  if (works && granted) Restock(head);
+  progress.left = head.leaving && !progress.has_work;
   head.life.OnProgress(progress);
   const std::optional<MachineId> at = region_.sites_at;
   if (!head.aside && !(at && region_.Runs(*at) && region_.hosts[*at].process->head_))
     region_.sites_at = self_;
+}
+
+// The pins come last, so a hub has its grant before it has them.
+void HubProcess::Restock(Head& head) {
+  head.fetch_left -= kTick;
+  head.progress.stocked = true;
+  for (StripeId stripe = 0; stripe < head.hub.size(); ++stripe) {
+    StripeSet& stores = region_.hosts[head.hub[stripe]].stores;
+    if (head.fetch_left <= Duration()) stores.set(stripe);
+    head.progress.stocked &= stores[stripe];
+  }
 }
 
 void HubProcess::TickLife() {
@@ -243,7 +267,7 @@ std::optional<Ending> HubProcess::WatchHead(Head& head) {
   head.aside = effects.aside.value_or(head.aside);
   if (effects.title) {
     head.rank = effects.title->rank;
-    Raise(effects.title->incarnation);
+    Raise(*effects.title);
     for (const auto& [stripe, link] : links_) link->Send(*effects.title);
   }
   if (effects.ending || renewed_at_) return effects.ending;
@@ -265,12 +289,16 @@ void HubProcess::Take(const Crew::Turn& turn, Head& head) {
   head.aside = false;  // As a new regional tier is.
   if (turn.kind == kBeginShort) return;
   head.hub = Hub();
+  head.fetch_left = region_.fetch_takes;
   for (const auto& [stripe, link] : links_) link->Send(WholeShift());
 }
 
 std::optional<Ending> HubProcess::WatchWorker(const Worker& worker) {
-  if (worker.leaving && !worker.whole) return Ending{"it was asked to, and lacks a stripe"};
-  if (links_.at(0)->ended()) return Ending{"the link to the head ended", Ending::Next::kAwaitHead};
+  if (worker.leaving && !worker.whole)
+    return Ending{"it was asked to, and lacks a stripe", Ending::Next::kStartAgain,
+                  worker.has_work};
+  if (links_.at(0)->ended())
+    return Ending{"the link to the head ended", Ending::Next::kAwaitHead, worker.has_work};
   if (TakeRenewal()) links_.at(0)->Send(Ready());
   return std::nullopt;
 }
@@ -302,8 +330,11 @@ std::uint64_t HubProcess::BestRivalRank() const {
   return best;
 }
 
-void HubProcess::Raise(std::uint64_t incarnation) {
-  if (open_.value().stint == placement_.stint()) placement_.RaiseIncarnation(incarnation);
+void HubProcess::Raise(const HeadLife::Title& title) {
+  if (open_.value().stint != placement_.stint()) return;
+  placement_.RaiseIncarnation(title.incarnation);
+  placement_.NoteStocked(title.stocked);
+  titled_ = title.incarnation;
 }
 
 // The best claim must name the machine that has the newest copy of the stripe.
@@ -379,6 +410,7 @@ void HubProcess::Do(LifeCycle::Start /*start*/) {
 }
 
 void HubProcess::Do(LifeCycle::Finish /*finish*/) {
+  if (asked_to_stop_ && served_under_ == 0) served_under_ = titled_;
   if (head_) {
     if (!std::exchange(head_->leaving, true)) head_->waited = {};
     head_->life.OnLeave();
@@ -392,6 +424,7 @@ void HubProcess::Do(LifeCycle::Finish /*finish*/) {
 
 void HubProcess::Do(LifeCycle::Regather /*regather*/) {
   placement_.OnWork(false);
+  titled_ = 0;
   links_.clear();
   worker_.reset();
   renewed_at_.reset();
@@ -446,7 +479,7 @@ void HubProcess::Do(LifeCycle::GiveUp /*give_up*/) { host_.gave_up = true; }
 void HubProcess::Do(const LifeCycle::Exit& exit) {
   world_.Trace(self_, "fails: " + exit.cause.message);
   World::Require(exit.cause.code == ErrorCode::kIo, "a process with a sound disk gave up");
-  asked_to_stop_ = true;
+  asked_to_stop_ = failed_ = true;
 }
 
 void HubProcess::Do(const LifeCycle::Log& log) { world_.Trace(self_, "log: " + log.text); }

@@ -19,6 +19,8 @@ class HubProcess {
 
   // Whether the process has ended by itself.
   [[nodiscard]] bool exited() const { return exited_; }
+  [[nodiscard]] bool exited_well() const { return exited_ && !failed_ && life_.outcome().ok(); }
+  [[nodiscard]] bool ready() const { return announced_.stocked; }
   [[nodiscard]] const Stance& stance() const { return announced_; }
   [[nodiscard]] bool serves() const { return head_ || worker_; }
   [[nodiscard]] bool listens() const { return listens_; }
@@ -35,11 +37,13 @@ class HubProcess {
     bool aside = false;
     bool leaving = false;
     Duration waited{};           // For the ledger, to grant or to judge.
+    Duration fetch_left{};       // Until the shift's disks store their stripes.
     std::vector<MachineId> hub;  // By stripe. Empty unless its shift has them all.
   };
   struct Worker {
     bool whole = false;  // Its shift.
     bool leaving = false;
+    bool has_work = false;
   };
   // A head's link to this machine, whose first frame is on its way.
   struct Call {
@@ -69,7 +73,8 @@ class HubProcess {
   [[nodiscard]] bool HubWorks() const;
   [[nodiscard]] std::uint64_t BestRivalRank() const;
   [[nodiscard]] bool HeadReachesOut() const;
-  void Raise(std::uint64_t incarnation);
+  void Restock(Head& head);
+  void Raise(const HeadLife::Title& title);
   void CheckClaim(const std::optional<Claim>& claim) const;
 
   // Effects go before those that wait, as a driver's calls nest.
@@ -117,7 +122,11 @@ class HubProcess {
   bool listens_ = false;
   StripeSet warm_;
 
+  std::uint64_t titled_ = 0;        // The grant of its present shift.
+  std::uint64_t served_under_ = 0;  // The same, when it was asked to stop.
   bool asked_to_stop_ = false;
+  Duration stopping_for_{};
+  bool failed_ = false;
   std::optional<Instant> over_at_;
   bool exited_ = false;
 };

@@ -41,6 +41,7 @@ class Run {
     Relent();
     RequireOneHub(kTakeoversToHeal * region_.takeover, "no hub worked after the faults ended");
     StopOne();
+    ReplaceOne();
     if (!region_.has_spares()) return;
     SlowOne();
     LoseOne();
@@ -52,6 +53,7 @@ class Run {
   }
 
   void Format(MachineId id) {
+    region_.hosts[id].stores.reset();
     region_.hosts[id].disk = {id < region_.stripes ? std::optional(Claim{id.value()})
                                                    : std::nullopt};
   }
@@ -153,6 +155,35 @@ class Run {
         "a machine stopped before a spare had its stripe");
     World::Require(region_.grants[grant].handed_in, "a stop with no fault lost the hub's work");
     RequireOneHub(region_.takeover + kTimeToStart, "no hub worked soon after a stop");
+  }
+
+  // A machine is wiped as soon as it has exited, while a stripe is slow to fetch.
+  void ReplaceOne() {
+    const MachineId id = AnyOfHub();
+    std::shared_ptr<HubProcess> process = region_.hosts[id].process;
+    const StripeId stripe = process->stance().claim.value().stripe;
+    const bool has_heir = HasWillingSpare();
+    for (MachineId other = 0; other < region_.size(); ++other)
+      region_.hosts[other].stores[stripe] = other == id;
+    region_.fetch_takes = random_.Seconds(0, ToSeconds(kLongestFetch));
+    Strike(Fault::kStop, id, {});
+    world_.RunUntil(kTimeToStart + kLongestFetch, [&] { return process->exited(); });
+    World::Require(process->exited_well(), "a stop with no fault didn't exit with 0");
+    process.reset();
+    Format(id);
+    const auto stores = [&](const Host& host) { return host.stores[stripe]; };
+    World::Require(!has_heir || std::ranges::any_of(region_.hosts, stores),
+                   "a machine exited with 0 before a spare stored its stripe");
+    const auto is_ready = [](const Host& host) { return host.process && host.process->ready(); };
+    World::Require(world_.RunUntil(2 * kTimeToStart + kLongestFetch,
+                                   [&] {
+                                     return std::cmp_equal(
+                                         std::ranges::count_if(region_.hosts, is_ready),
+                                         region_.stripes);
+                                   }),
+                   "a hub with a new disk didn't become ready");
+    region_.fetch_takes = {};
+    RequireOneHub(region_.takeover + kTimeToStart, "no hub worked soon after a new disk");
   }
 
   bool HasWillingSpare() {

@@ -14,12 +14,16 @@ namespace headwater::sim::life {
 
 constexpr Duration kTick = std::chrono::milliseconds(100);
 
+// Twice as long as a machine waits for a spare that isn't at work.
+constexpr Duration kLongestFetch = 2 * LifeCycle::kLongestHandover;
+
 class HubProcess;
 
 // A machine, with all that outlives its processes.
 struct Host {
   std::shared_ptr<HubProcess> process;  // Null while it is down.
   LifeCycle::Place disk;
+  StripeSet stores;      // The stripes whose newest version and pins are on that disk.
   bool gave_up = false;  // These two are in its runtime folder.
   bool drained = false;
 
@@ -61,6 +65,7 @@ struct Region {
   Duration takeover;
   std::vector<Host> hosts;
   Lan lan;
+  Duration fetch_takes{};             // For a new holder, from its hub's grant on.
   std::vector<Grant> grants;          // Incarnation N is at N - 1.
   std::optional<MachineId> sites_at;  // The head that the sites are with.
 };

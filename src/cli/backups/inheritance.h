@@ -1,0 +1,24 @@
+// What the cluster file of a run from a backup takes over from the earlier run's.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+
+namespace headwater {
+
+// Each of these edits `text`, which is a new cluster file as `headwater init` writes it.
+
+// The update rule, the frozen tensors' file, and the marks of the runs whose sites may resume.
+std::string WithKeysOf(const ClusterConfig& earlier, std::string text);
+// For the regions that keep their names.
+Result<std::string> WithBudgetsOf(const ClusterConfig& earlier, std::string text);
+// Every hub gets the cluster file, so none can start without these two.
+Result<std::string> WithRemovedRegionsOf(const ClusterConfig& earlier, std::string text);
+Result<std::string> WithRevocations(const std::string& revocations, std::string text);
+
+// The settings that differ, in words.
+std::vector<std::string> OtherSettings(const ClusterConfig& earlier, const ClusterConfig& config);
+
+}  // namespace headwater

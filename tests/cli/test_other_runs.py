@@ -1,0 +1,231 @@
+"""Runs that have one name, one authority and one backup still take nothing of each other."""
+
+import random
+import shutil
+import tomllib
+
+import pytest
+from backups import back_up, digest_of_export
+from command import call, eventually, objects, output, refusal
+from hubs import Hubs, SharingHubs
+
+SETTINGS = "beat = 0.2"
+
+
+def cluster_file(folder):
+    return tomllib.loads((folder / "cluster.toml").read_text())
+
+
+def after(trunk):
+    """The options of `init` for a run that goes on from the trunk's backup."""
+    return ("--from-backup", trunk.root / "backups", "--credentials-from", trunk.folder)
+
+
+@pytest.fixture
+def trunk(tmp_path):
+    options = ["--budget-mbit-s=50"]
+    with SharingHubs(tmp_path / "trunk", SETTINGS, options=options, regions=["north"]) as hubs:
+        hubs.begin("north")
+        yield hubs
+
+
+def test_a_second_run_from_one_backup_refuses_every_disk_of_the_first(trunk, tmp_path):
+    saved = back_up(trunk.folder, trunk.root / "backups")
+    trunk.kill(*trunk.processes)
+    with SharingHubs(tmp_path / "first", SETTINGS, 2, 1, after(trunk), ["north"]) as first:
+        first.begin("north")
+        first.serve("north", 2)
+        first.logs("north@2", "is warm")
+    with SharingHubs(tmp_path / "second", SETTINGS, 2, 1, after(trunk), ["north"]) as second:
+        for number in range(3):
+            name = second.machine("north", number)
+            own, aside = second.folder / "data" / name, tmp_path / name
+            own.mkdir(exist_ok=True)
+            own.rename(aside)
+            shutil.copytree(first.folder / "data" / name, own)
+            assert eventually(second.serve("north", number).poll) == 1
+            assert "is from another run" in second.log(name)
+            shutil.rmtree(own)
+            aside.rename(own)
+        second.serve_all()
+        second.serve("north", 2)
+        assert digest_of_export(second.folder) == saved.digest
+
+
+def test_no_disk_is_served_once_the_run_has_been_started_over(tmp_path):
+    with Hubs(tmp_path, SETTINGS, regions=["north", "east"], non_voters=["east"]) as hubs:
+        hubs.begin("east")
+        output("init", hubs.folder, "--again")
+        hubs.give(*hubs.regions)
+        hubs.logs("east", "id can't change")
+        hubs.kill(*hubs.processes)
+        # It hears nobody, and nobody has formatted it.
+        assert eventually(hubs.serve("east").poll) == 1
+        assert "is from another run" in hubs.log("east")
+
+        for region in hubs.regions:
+            shutil.rmtree(hubs.home(region) / "data")
+        output("format", hubs.home("north"), "--region=north", "--again")
+        hubs.begin("east")
+
+
+@pytest.mark.parametrize("late", ["east", "north@1"])
+def test_a_machine_with_the_file_of_another_start_takes_no_part(tmp_path, late):
+    with Hubs(tmp_path, SETTINGS, spares=1, regions=["north", "east"], non_voters=["east"]) as hubs:
+        hubs.begin("north")
+        hubs.kill("east")
+        shutil.rmtree(hubs.home("east") / "data")
+        output("init", hubs.folder, "--again")
+        region, _, number = late.partition("@")
+        hubs.give(region)
+        hubs.serve(region, int(number or 0))
+        hubs.logs("north", "the id of different runs" if number else "its id is not ours")
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_credential_of_the_old_run_works_unless_revoked_or_left_out(trunk, tmp_path, seed):
+    """The new run is made from a copy of the folder that knows of no revocation, and its hubs get
+    nothing but the cluster file, their credentials and the backup."""
+    draw, others = random.Random(seed), ["east", "south", "west"]
+    for region in others:
+        output("add-region", trunk.folder, "--region", region, "--budget-mbit-s=50")
+    sites = [(region, name) for region in ["north", *others] for name in ("a", "b")]
+    for region, name in sites:
+        trunk.issue(name, region)
+    old_copy = tmp_path / "old-copy"
+    shutil.copytree(trunk.folder / "credentials", old_copy / "credentials")
+    shutil.copy(trunk.folder / "cluster.toml", old_copy)
+    revoked = {("north", draw.choice("ab")), *draw.sample(sites, 2)}
+    for region, name in revoked:
+        said = call("revoke", trunk.folder, "--region", region, "--site", name).stdout
+        assert "north: in force" in said
+    any_site = ("--credentials", trunk.root / "oslo.pem", "--region=north")
+    back_up(trunk.folder, trunk.root / "backups", *any_site)
+    trunk.kill(*trunk.processes)
+
+    regions = ["north", draw.choice(others)]
+    options = ("--from-backup", trunk.root / "backups", "--credentials-from", old_copy)
+    with Hubs(tmp_path / "new", SETTINGS, options=options, regions=regions) as new:
+        shutil.copytree(new.folder / "first-backup", new.home("north") / "first-backup")
+        new.serve_all()
+        eventually(lambda: call("history", new.folder, "--region=north").returncode == 0)
+        holders = objects("credentials", new.folder)
+        assert {each["region"] for each in holders} == {"", "north", *others}
+        for holder in holders:
+            asked = call("history", new.folder, "--region=north", "--credentials", holder["file"])
+            if holder["region"] not in ["", *regions]:
+                assert "has no region" in asked.stderr, holder
+            elif (holder["region"], holder["name"]) in revoked:
+                assert "was revoked" in asked.stderr, holder
+            else:
+                assert asked.returncode == 0, holder
+            assert (asked.returncode == 0) == (holder["state"] == "valid"), holder
+
+
+def test_a_region_that_was_left_out_can_be_revoked_before_it_comes_back(trunk, tmp_path):
+    output("add-region", trunk.folder, "--region=west", "--budget-mbit-s=50")
+    back_up(trunk.folder, trunk.root / "backups")
+    with SharingHubs(tmp_path / "new", SETTINGS, options=after(trunk), regions=["north"]) as new:
+        new.begin("north")
+        assert "has no region" in refusal("revoke", new.folder, "--region=wets", "--hub")
+        output("revoke", new.folder, "--region=west", "--hub")
+        output("add-region", new.folder, "--region=west", "--budget-mbit-s=50")
+
+        def ask(file):
+            return call("history", new.folder, "--credentials", trunk.folder / "credentials" / file)
+
+        eventually(lambda: ask("site-west.pem").returncode == 0)
+        assert "was revoked" in ask("hub-west.pem").stderr
+
+
+def test_a_new_region_of_a_branch_has_no_power_in_the_main_run(trunk, tmp_path):
+    back_up(trunk.folder, trunk.root / "backups")
+    output("init", tmp_path / "branch", "--region=lima", *after(trunk))
+    credential = tmp_path / "branch/credentials/hub-lima.pem"
+    assert 'has no region "lima"' in refusal("pin", trunk.folder, 1, "--credentials", credential)
+
+
+def test_no_command_takes_a_hub_of_a_sibling_run_for_its_own(trunk, tmp_path):
+    back_up(trunk.folder, trunk.root / "backups")
+    with SharingHubs(tmp_path / "new", SETTINGS, options=after(trunk), regions=["north"]) as new:
+        new.begin("north")
+        for number, (own, other) in enumerate([(new, trunk), (trunk, new)]):
+            folder = tmp_path / f"misled-{number}"
+            shutil.copytree(own.folder / "credentials", folder / "credentials")
+            text = (own.folder / "cluster.toml").read_text()
+            addresses = (*own.site_addresses("north"), *other.site_addresses("north"))
+            (folder / "cluster.toml").write_text(text.replace(*addresses))
+            for command, *words in [
+                ["status"],
+                ["ledger"],
+                ["export", folder / "model", "--allow-old"],
+                ["backup", folder / "backups", "--allow-old"],
+                ["pin", 1],
+                ["drain", "--wait-s=1"],
+                ["vouch", "--region=north"],
+                ["revoke"],
+            ]:
+
+                def is_refused(words=(command, folder, *words)):
+                    done = call(*words, "--timeout-s=1")
+                    assert done.returncode != 0, words
+                    return "now has another run" in done.stdout + done.stderr
+
+                eventually(is_refused)
+
+
+def test_a_backup_has_the_hubs_cluster_file_though_its_own_folder_is_old(trunk, tmp_path):
+    old = tmp_path / "old"
+    shutil.copytree(trunk.folder / "credentials", old / "credentials")
+    shutil.copy(trunk.folder / "cluster.toml", old)
+    output("add-region", trunk.folder, "--region=west", "--budget-mbit-s=50")
+    output("remove-region", trunk.folder, "--region=west")
+    trunk.edit("[hub]\n", "[hub]\nown_share = 0.5\n")
+    trunk.stop("north")
+    trunk.serve("north")
+    back_up(old, tmp_path / "backups")
+    init = ("init", tmp_path / "new", "--from-backup", tmp_path / "backups")
+    assert "was removed" in refusal(*init, "--credentials-from", old, "--region=west")
+    output(*init, "--region=north")
+    assert cluster_file(tmp_path / "new")["hub"]["own_share"] == 0.5
+
+
+def test_a_hub_does_not_start_with_a_damaged_revocation_in_its_cluster_file(trunk, tmp_path):
+    output("revoke", trunk.folder, "--region=north", "--shared")
+    back_up(trunk.folder, trunk.root / "backups")
+    with SharingHubs(tmp_path / "new", SETTINGS, options=after(trunk), regions=["north"]) as new:
+        new.edit("site north - ", "site south - ")
+        assert eventually(new.serve("north").poll) == 1
+        assert "`revoked`, line 1 is not a revocation" in new.log("north")
+
+
+def test_a_backup_starts_no_run_in_the_folder_of_another(trunk, tmp_path):
+    back_up(trunk.folder, trunk.root / "backups")
+    output("init", tmp_path / "live", "--region=north")
+    before = cluster_file(tmp_path / "live")
+    assert "name a new folder" in refusal("init", tmp_path / "live", *after(trunk)[:2])
+    assert cluster_file(tmp_path / "live") == before
+
+    output("init", tmp_path / "new", "--region=north", *after(trunk))
+    before = cluster_file(tmp_path / "new")
+    shutil.rmtree(tmp_path / "new/first-backup")
+    output("init", tmp_path / "new", *after(trunk))
+    assert cluster_file(tmp_path / "new") == before
+    assert (tmp_path / "new/first-backup/backup.hw").exists()
+
+
+def test_regions_keep_their_budgets_and_every_other_difference_is_named(trunk, tmp_path):
+    output("add-region", trunk.folder, "--region=west", "--budget-mbit-s=7")
+    back_up(trunk.folder, trunk.root / "backups")
+
+    def init(name, *options):
+        regions = ("--region=west", "--region=north", "--region=lima")
+        said = output("init", tmp_path / name, *regions, *after(trunk), *options)
+        return [each["budget_mbit_s"] for each in cluster_file(tmp_path / name)["region"]], said
+
+    budgets, said = init("same")
+    assert budgets == [7, 50, 1000]
+    assert "other values of beat, replica of west, budget_mbit_s of lima;" in said
+    budgets, said = init("given", "--budget-mbit-s=50")
+    assert budgets == [50, 50, 50]
+    assert "other values of beat, budget_mbit_s of west, replica of west;" in said
