@@ -43,48 +43,53 @@ def is_resuming() -> bool:
     )
 
 
-def way_to_loop(supply: Supply) -> Callable[[Taken], None]:
-    """Returns what to call with each batch, right before the caller gets it."""
+def calling_loader() -> "Delivery | None":
+    """One for each iteration of a DataLoader, however many of the run's samplers that draws on."""
     for _, frame in _callers():
         if frame.f_code.co_name == "_next_index":
-            return _Delivery(supply, frame.f_locals["self"]).expect
-    return supply.receive
+            loader = frame.f_locals["self"]
+            has_workers = loader._num_workers > 0
+            holder = loader if has_workers else loader._dataset_fetcher
+            name = "_process_data" if has_workers else "fetch"
+            found: Delivery | None = vars(holder).pop(name, None)
+            # Persistent workers keep their iterator, but each iteration has its own tasks.
+            if not found or found.tasks is not getattr(loader, "_task_info", found.tasks):
+                found = Delivery(loader, getattr(holder, name))
+            setattr(holder, name, found)
+            return found
+    return None
 
 
-class _Delivery:
+class Delivery:
     """Stands around the method from which a DataLoader's iterator gets each batch's rows."""
 
-    def __init__(self, supply: Supply, loader: Any) -> None:
-        has_workers = loader._num_workers > 0
-        if has_workers and supply.site._rank_count > 1:
-            loader._in_order = True  # The first rank speaks for all, so they need one order.
-        holder, name = (
-            (loader, "_process_data") if has_workers else (loader._dataset_fetcher, "fetch")
-        )
-        vars(holder).pop(name, None)  # Persistent workers keep their iterator.
+    def __init__(self, loader: Any, method: Any) -> None:
         # An iterator stops its workers as soon as the loop has dropped it.
-        self._method: Callable[[], Any] = weakref.WeakMethod(getattr(holder, name))
-        self._supply, self._loader = supply, weakref.proxy(loader)
-        self._expected: dict[int, list[Taken]] = {}  # By task. A sampler may join batches.
+        self._method: Callable[[], Any] = weakref.WeakMethod(method)
+        self._loader: Any = weakref.proxy(loader)
+        self.tasks = getattr(loader, "_task_info", ())  # Those that the loop has yet to get.
+        self.iterations: dict[Supply, int] = {}  # Those that it has begun.
+        self._expected: dict[int, list[tuple[Supply, Taken]]] = {}  # By task.
         self._may_resume = True
-        setattr(holder, name, self._deliver)
 
-    def expect(self, taken: Taken) -> None:
-        self._expected.setdefault(getattr(self._loader, "_send_idx", 0), []).append(taken)
+    def expect(self, supply: Supply, taken: Taken) -> None:
+        if supply.site._rank_count > 1:
+            self._loader._in_order = True  # The first rank speaks for all, so they need one order.
+        task = getattr(self._loader, "_send_idx", 0)
+        self._expected.setdefault(task, []).append((supply, taken))
 
-    def _deliver(self, *given: object) -> object:
-        outstanding = getattr(self._loader, "_task_info", ())
-        tasks = [task for task in self._expected if task not in outstanding]
-        due = [taken for task in tasks for taken in self._expected.pop(task)]
+    def __call__(self, *given: object) -> object:
+        tasks = [task for task in self._expected if task not in self.tasks]
+        due = [each for task in tasks for each in self._expected.pop(task)]
         try:
             rows = self._method()(*given)
         except Exception:
-            for taken in due:
-                self._supply.on_failed_read(taken)
+            for supply, taken in due:
+                supply.on_failed_read(taken)
             raise
         self._may_resume = self._may_resume and is_resuming()
-        for taken in due:
-            (self._supply.return_ahead if self._may_resume else self._supply.receive)(taken)
+        for supply, taken in due:
+            (supply.return_ahead if self._may_resume else supply.receive)(taken)
         return rows
 
 

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import Generic, TypeVar
 
-from headwater.deliveries import follow_prefetchers, is_resuming, way_to_loop
+from headwater.deliveries import Delivery, calling_loader, follow_prefetchers, is_resuming
 from headwater.files import Files
 from headwater.supply import Supply
 
@@ -42,9 +42,15 @@ class Sampler:
     def load_state_dict(self, state: object) -> None:
         pass
 
-    def _turns(self) -> Iterator[None]:
-        """Ends any earlier iteration, and goes on until a later one ends this one."""
-        number = self._supply.begin_iteration()
+    def _turns(self, loader: Delivery | None = None) -> Iterator[None]:
+        """Ends any earlier iteration, and goes on until a later one ends this one.
+
+        Within one iteration of a loader, its sampler may begin several. They count as one.
+        """
+        begun = loader.iterations if loader else {}
+        if begun.get(self._supply) != self._supply.iteration:
+            begun[self._supply] = self._supply.begin_iteration()
+        number = begun[self._supply]
         follow_prefetchers(self._supply)
         while number == self._supply.iteration:
             yield
@@ -55,12 +61,14 @@ class Batches(Sampler):
     """Lists of indices, from `Site.batches`. It is also a `batch_sampler` for a DataLoader."""
 
     def __iter__(self) -> Iterator[list[int]]:
-        supply = self._supply
-        send = way_to_loop(supply)
-        for _ in self._turns():
+        supply, loader = self._supply, calling_loader()
+        for _ in self._turns(loader):
             if not (taken := supply.take(may_wait=not supply.per_step)):
                 return
-            send(taken)
+            if loader:
+                loader.expect(supply, taken)
+            else:
+                supply.receive(taken)
             yield taken.indices[self._part :: self._parts].tolist()
 
 

@@ -38,6 +38,13 @@ def test_a_batch_gets_its_second_try_in_every_pass(plain_run):
     assert failed_in(plain_run) == []
 
 
+def test_skips_before_the_first_step_use_up_no_try(plain_run):
+    tally = Tally(plain_run, 3)
+    for number, batch in enumerate(batches := tally.site.batches(Data("rows", 3), 1)):
+        batches.give_back() if number < 8 or number == 9 else tally.train([batch])
+    assert failed_in(plain_run) == []
+
+
 def test_a_sample_that_always_gives_nan_is_named_and_holds_back_no_other(plain_run):
     tally = Tally(plain_run, 200)
     for batch in tally.site.batches(Data("rows", 200), 8):

@@ -159,7 +159,7 @@ void Stock::Fail(const data::Places& places) {
     if (set.openings == 0) continue;
     data::Ranges left = InPasses(spans);
     if (may_give_up) GiveUp(set, left.Take(set.tried), "it was skipped, empty or unusable twice");
-    set.tried.Add(left);
+    if (may_give_up) set.tried.Add(left);
     for (const data::Span& span : left) data::Append(set.waiting, span);
   }
 }

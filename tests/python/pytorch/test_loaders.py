@@ -103,6 +103,27 @@ def test_a_step_that_the_scaler_skips_gets_one_more_try(run, caplog, kind):
     assert "gives up on sample 5" in caplog.text
 
 
+@pytest.mark.parametrize("workers", [0, 2])
+@pytest.mark.parametrize("way", ["joined", "in turn"])
+def test_a_loaders_sampler_may_draw_on_several_sets(run, way, workers):
+    class Both:
+        def __iter__(self):
+            if way == "joined":
+                return (a + [40 + x for x in b] for a, b in zip(*sets, strict=True))
+            turns = ((40 * at, islice(sets[at], 2)) for at in [0, 1] * 3)
+            return ([first + x for x in batch] for first, some in turns for batch in some)
+
+    climber, trained = Climber(run), []
+    sets = [climber.site.batches(Data(name, 40), 2) for name in "ab"]
+    for _ in range(2):
+        for batch in islice(DataLoader(range(80), batch_sampler=Both(), num_workers=workers), 7):
+            trained += batch.tolist()
+            climber.climb(1)
+    climber.site.leave()
+    assert len({*trained}) == len(trained)
+    assert in_ledger(run) == sorted(x % 40 for x in trained)
+
+
 class FailsOnce:
     def __init__(self, flag):
         self.flag = flag
