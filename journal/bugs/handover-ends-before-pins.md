@@ -10,6 +10,8 @@
 
 **Test.** `test_a_machine_may_be_wiped_as_soon_as_it_has_handed_its_stripe_over`. `headwater-sim --kind life` wipes a machine when it has exited, with fetches of up to 12 s.
 
+The test's first form slowed the spare's `fsync`, and passed without the fix too, since the spare queued all pins in memory. It now slows the reads of the stopping machine.
+
 **Cost.** A stop lasts as long as the pins take to copy.
 
 **What is left.** If the spare disappears, or can't form a hub, the stop is like one without a spare. It exits with 0 after 6 s, and logs that the hub still needs the disk.

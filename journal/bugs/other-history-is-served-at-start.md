@@ -20,6 +20,7 @@ and the hub stopped a moment later. It was the same for a replica and for a hub 
 **Cause.** Only the machines that were formatted knew of the new start.
 
 **Fix.** `headwater init DIR --again` gives the new start [an id](../run-ids.md), and a machine with that file refuses its old disk with no help from others.
+Without a new id, the new start waits until that hub has answered with an empty disk, as every first start does.
 
 **Test.** `test_no_disk_is_served_once_the_run_has_been_started_over`.
 

@@ -7,7 +7,6 @@
 #include <regex>
 #include <set>
 
-#include "base/digest.h"
 #include "base/try.h"
 #include "config/least_budget.h"
 #include "config/toml_section.h"
@@ -47,13 +46,6 @@ void ReadIdentity(const Section& top, ClusterConfig& config) {
   Set(config.revoked,
       top.Get<std::string>("revoked", "the text that `headwater init --credentials-from` wrote",
                            [](const std::string& /*text*/) { return true; }));
-  const toml::node* earlier = top.Find("earlier_runs");
-  if (earlier == nullptr) return;
-  if (const toml::array* ids = earlier->as_array()) {
-    for (const toml::node& id : *ids) config.earlier_runs.push_back(id.value_or(std::string()));
-  }
-  if (!earlier->is_array() || !std::ranges::all_of(config.earlier_runs, IsDigest))
-    top.Refuse("earlier_runs", "the list that `headwater init --from-backup` wrote");
 }
 
 void ReadPromises(const toml::table& table, Mistake& mistake, ClusterConfig& config) {
@@ -284,8 +276,6 @@ Status CheckDottedKeys(std::string_view text, const std::string& file) {
 
 }  // namespace
 
-std::string ClusterConfig::mark() const { return DigestOf(AsBytes(run + ' ' + branch())).Hex(); }
-
 std::vector<MachineId> SearchOrder(std::uint32_t stripe, std::uint32_t stripes,
                                    std::size_t machines) {
   std::vector<MachineId> order{stripe};
@@ -312,9 +302,9 @@ Result<ClusterConfig> ParseClusterConfig(std::string_view text, const std::strin
                  fmt::format("this is not valid TOML in UTF-8: {}", error.description()));
   }
   ClusterConfig config;
-  const Section top(table, "the top level", mistake,
-                    {"run", "id", "earlier_runs", "revoked", "first_weights", "backup", "promises",
-                     "hub", "region"});
+  const Section top(
+      table, "the top level", mistake,
+      {"run", "id", "revoked", "first_weights", "backup", "promises", "hub", "region"});
   ReadIdentity(top, config);
   Set(config.first_weights,
       top.Get<std::string>("first_weights", "the 32 hex digits that `headwater init --from` wrote",

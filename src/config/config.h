@@ -79,8 +79,6 @@ struct ClusterConfig {
   std::string run;  // Names the run, in its credentials and on its disks.
   // Random, for a run that may share its name and authority with another. Otherwise empty.
   std::string id;
-  // The marks of the runs whose backups led to this one.
-  std::vector<std::string> earlier_runs;
   // What had been revoked when this run took over its credentials, as in net/revocations.h.
   std::string revoked;
   std::vector<RegionConfig> regions;
@@ -123,8 +121,6 @@ struct ClusterConfig {
 
   // Tells apart the runs that have one authority. Empty in the first of them.
   [[nodiscard]] std::string branch() const { return backup + id; }
-  // Names the run in its sites' saved states.
-  [[nodiscard]] std::string mark() const;
 
   [[nodiscard]] std::vector<RegionId> replicas() const {
     std::vector<RegionId> out;

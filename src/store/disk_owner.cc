@@ -100,10 +100,10 @@ Status CheckPlace(const Path& folder, const DiskOwner& found, const DiskOwner& w
   } else if (found.origin.authority != wanted.origin.authority &&
              found.origin.authority != Digest() && wanted.origin.authority != Digest()) {
     cause = fmt::format(
-        "is from another run that was also named {:?}: that run had other credentials, or "
+        "{} {:?}: that run had other credentials, or "
         "another id or backup in its cluster file. If this hub was given the wrong file, put the "
         "right one back. Otherwise move that folder away, or give this hub another with --data",
-        found.run);
+        kOfASiblingRun, found.run);
   } else if (found.origin.restarts < wanted.origin.restarts) {
     cause = kOfAnEarlierStart;
   } else if (found.stripes != wanted.stripes) {

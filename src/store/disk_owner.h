@@ -15,6 +15,8 @@ inline constexpr std::string_view kOfAnEarlierStart =
     "give "
     "this hub another with --data";
 
+inline constexpr std::string_view kOfASiblingRun = "is from another run that was also named";
+
 // Tells apart runs that have one name.
 struct DiskOrigin {
   Digest authority;            // Of the key that `init` made. Zero until the disk is first served.

@@ -12,11 +12,21 @@ from test_watching import get
 
 # A step fits, and a stripe's weights don't.
 SMALL_FILES = ("sh", "-c", "trap '' XFSZ; exec prlimit --fsize=300000: \"$@\"", "sh")
-SLOW_FSYNC = """
+# It keeps no copies, and reads slowly once a file exists.
+LONE_DISK = """
+#include <errno.h>
+#include <fcntl.h>
+#include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
-int fsync(int file) { usleep(100000); return syscall(SYS_fsync, file); }
-int fdatasync(int file) { return fsync(file); }
+int mkdir(const char* path, mode_t mode) {
+  errno = EACCES;
+  return strstr(path, "/copy-") ? -1 : syscall(SYS_mkdirat, AT_FDCWD, path, mode);
+}
+ssize_t pread(int file, void* to, size_t count, off_t at) {
+  if (access("%s", F_OK) == 0) usleep(10000);
+  return syscall(SYS_pread64, file, to, count, at);
+}
 """
 
 
@@ -115,8 +125,10 @@ def test_a_machine_with_a_new_disk_is_ready_only_once_that_has_the_run(tmp_path)
 def test_a_machine_may_be_wiped_as_soon_as_it_has_handed_its_stripe_over(tmp_path):
     with SufferingHub(tmp_path, stripes=2, spares=1, regions=["north"]) as hub:
         hub.edit("[hub]\n", "[hub]\ncheckpoint_every = 4\nhistory = 1\n")
-        slow = preloading(SLOW_FSYNC, tmp_path)
-        hub.train(spares=False)
+        lone_disk = preloading(LONE_DISK % (tmp_path / "slow"), tmp_path)
+        for machine in range(3):
+            hub.serve("north", machine, under=lone_disk)
+        hub.site("oslo", "north")
         pins = {}
         for _ in range(8):
             hub.advance("north", 2)
@@ -125,9 +137,8 @@ def test_a_machine_may_be_wiped_as_soon_as_it_has_handed_its_stripe_over(tmp_pat
             pins[pin] = digest_of_export(hub.folder, "--version", pin)
         hub.advance("north", 12)
         hub.stop("oslo")
-        hub.serve("north", 2, under=slow)
-        hub.logs(2, "it is a spare")
-        eventually(lambda: not (hub.disk(0) / "copy-1").exists())
+        assert not [*hub.folder.glob("data/*/copy-*")]
+        (tmp_path / "slow").touch()
         hub.stop("north@1")
         shutil.rmtree(hub.disk(1))
         assert {pin: digest_of_export(hub.folder, "--version", pin) for pin in pins} == pins

@@ -16,6 +16,10 @@ def cluster_file(folder):
     return tomllib.loads((folder / "cluster.toml").read_text())
 
 
+def files_in(folder):
+    return {file: file.read_bytes() for file in folder.rglob("*") if file.is_file()}
+
+
 def after(trunk):
     """The options of `init` for a run that goes on from the trunk's backup."""
     return ("--from-backup", trunk.root / "backups", "--credentials-from", trunk.folder)
@@ -37,19 +41,23 @@ def test_a_second_run_from_one_backup_refuses_every_disk_of_the_first(trunk, tmp
         first.serve("north", 2)
         first.logs("north@2", "is warm")
     with SharingHubs(tmp_path / "second", SETTINGS, 2, 1, after(trunk), ["north"]) as second:
-        for number in range(3):
+        for number in range(2):
             name = second.machine("north", number)
             own, aside = second.folder / "data" / name, tmp_path / name
-            own.mkdir(exist_ok=True)
             own.rename(aside)
             shutil.copytree(first.folder / "data" / name, own)
             assert eventually(second.serve("north", number).poll) == 1
             assert "is from another run" in second.log(name)
             shutil.rmtree(own)
             aside.rename(own)
-        second.serve_all()
-        second.serve("north", 2)
+        forgotten = shutil.copytree(first.folder / "data/north@2", second.folder / "data/north@2")
+        before = files_in(forgotten)
+        second.serve_all("north")
+        spare = second.serve("north", 2)
         assert digest_of_export(second.folder) == saved.digest
+        assert eventually(spare.poll) == 1
+        assert "is from another run" in second.log("north@2")
+        assert files_in(forgotten) == before
 
 
 def test_no_disk_is_served_once_the_run_has_been_started_over(tmp_path):

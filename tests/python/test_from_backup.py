@@ -8,6 +8,7 @@ from backups import ShapedRun, back_up
 from command import BIN, objects, output
 from headwater import Data, Reader, RefusedError
 from hubs import SharingHubs
+from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun, step_until
 from readers import credential_of
 from tally import Tally
@@ -42,6 +43,24 @@ def test_each_sample_is_trained_once_across_a_backup_and_a_later_checkpoint_is_t
         assert (member["applied_tokens"], member["applied_steps"]) == (4000, 1000)
         [member] = objects("members", second.folder, "--since=2020-01-01")
         assert member["applied_tokens"] == 3600
+
+
+def test_a_run_from_a_backup_refuses_the_checkpoint_of_an_unrelated_run(tmp_path):
+    checkpoints = {}
+    for name in ("first", "unrelated"):
+        with ShapedRun(tmp_path / name, LocalRun.QUICK) as run:
+            tally = Tally(run, 4000, name="oslo")
+            tally.train(islice(tally.site.batches(Data(name, 4000), 4), 10))
+            tally.site.leave(PATIENCE_S)
+            back_up(run.folder, tmp_path / f"{name}-backups")
+            checkpoints[name] = Tally(run, 4000, name="oslo").site.state_dict()
+    options = ("--from-backup", tmp_path / "first-backups")
+    with (
+        ShapedRun(tmp_path / "second", LocalRun.QUICK, *options) as second,
+        known_bug("a site's state doesn't name its run", raises=pytest.fail.Exception),
+        pytest.raises(RefusedError, match="another run"),
+    ):
+        Tally(second, 4000, name="oslo", state=checkpoints["unrelated"])
 
 
 def test_readers_of_the_old_run_dont_take_the_new_one_for_it(tmp_path):

@@ -40,9 +40,7 @@ std::string WithKeysOf(const ClusterConfig& earlier, std::string text) {
   text = WithRuleOf(earlier, std::move(text));
   if (!earlier.first_weights.empty())
     text = WithTopKey(std::move(text), "first_weights", fmt::format("{:?}", earlier.first_weights));
-  std::vector<std::string> marks = earlier.earlier_runs;
-  marks.push_back(earlier.mark());
-  return WithTopKey(std::move(text), "earlier_runs", fmt::format("[{:?}]", fmt::join(marks, ", ")));
+  return text;
 }
 
 Result<std::string> WithBudgetsOf(const ClusterConfig& earlier, std::string text) {

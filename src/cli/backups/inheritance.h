@@ -10,7 +10,7 @@ namespace headwater {
 
 // Each of these edits `text`, which is a new cluster file as `headwater init` writes it.
 
-// The update rule, the frozen tensors' file, and the marks of the runs whose sites may resume.
+// The update rule, and the frozen tensors' file.
 std::string WithKeysOf(const ClusterConfig& earlier, std::string text);
 // For the regions that keep their names.
 Result<std::string> WithBudgetsOf(const ClusterConfig& earlier, std::string text);

@@ -16,6 +16,7 @@
 #include "cli/commands/commands.h"
 #include "cli/disks/kept_text.h"
 #include "cli/models/first_model.h"
+#include "cli/serving/bystander.h"
 #include "cli/serving/credential_keeper.h"
 #include "cli/serving/farewell.h"
 #include "cli/serving/signals.h"
@@ -322,7 +323,12 @@ Status Serve(const MachineArguments& arguments, const Signals& stop) {
     return live->get()->regions[self].removed;
   };
   {
-    const auto hub = Hub::Start(*std::move(options));
+    const auto hub = Hub::Start(*options);
+    if (!hub.ok() && arguments.spare &&
+        hub.error().message.find(kOfASiblingRun) != std::string::npos) {
+      spdlog::error("{}", hub.error().message);
+      AnswerRollCall(*options, stop);
+    }
     HW_TRY(hub);
     keeper.Start();
     while (stop.Wait(std::chrono::milliseconds(200)) == 0 && !removed()) {
