@@ -26,3 +26,4 @@ Without a new id, the new start waits until that hub has answered with an empty 
 
 **What no fix can reach.** Take a cut-off hub with an old disk and the old cluster file. In one case the run goes on behind the cut, and in the other it was started over. The hub has the same files and hears the same silence in both,
 and in the first it must keep its region training.
+`test_a_cut_off_hub_refuses_a_disk_of_an_earlier_start_with_the_same_file` is expected to fail.

@@ -8,6 +8,7 @@ import pytest
 from backups import back_up, digest_of_export
 from command import call, eventually, objects, output, refusal
 from hubs import Hubs, SharingHubs
+from known_bug import known_bug
 
 SETTINGS = "beat = 0.2"
 
@@ -75,6 +76,26 @@ def test_no_disk_is_served_once_the_run_has_been_started_over(tmp_path):
             shutil.rmtree(hubs.home(region) / "data")
         output("format", hubs.home("north"), "--region=north", "--again")
         hubs.begin("east")
+
+
+def test_a_cut_off_hub_refuses_a_disk_of_an_earlier_start_with_the_same_file(tmp_path):
+    with Hubs(tmp_path, SETTINGS, regions=["north", "east"], non_voters=["east"]) as hubs:
+        hubs.begin("east")
+        hubs.kill(*hubs.processes)
+        disk = hubs.home("east") / "data"
+        old = disk.rename(tmp_path / "old")
+        shutil.rmtree(hubs.home("north") / "data")
+        output("format", hubs.home("north"), "--region=north", "--again")
+        hubs.begin("east")
+        hubs.kill(*hubs.processes)
+        for folder in (disk, tmp_path / "east.run"):
+            shutil.rmtree(folder)
+        old.rename(disk)
+        hub = hubs.serve("east")
+        hubs.site("late", "east")
+        eventually(lambda: hub.poll() is not None or hubs.events("late", "model"))
+        with known_bug("nothing that it has or hears is of the new start"):
+            assert not hubs.events("late", "model")
 
 
 @pytest.mark.parametrize("late", ["east", "north@1"])
