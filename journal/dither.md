@@ -61,7 +61,7 @@ They get about half the noise for it.
 
 | Rule | Why |
 |---|---|
-| The rest is fed back with at most twice the work's squares | The noise of a huge delta would drown the next. And a tile whose work ends is still at once |
+| The rest is fed back with at most twice the squares of [work that counts](residuals.md#a-rest-waits-for-its-verdict) | The noise of a huge delta would drown the next. And a tile whose work ends is still at once |
 | Below 1 bit only a part was fed back. [Slower feedback](echo.md) has replaced this | At 0.6 bits the stand-in ended at 1.845 with about 0.5 of it, 1.841 with 0.25, and 1.892 with all. The limit was first 1.1 bits, which leaked noise at 1.2 once loud blocks took more bits |
 | A value with no work in a busy block loses its rest | It would take on the block's noise for ever. It is still after one more run |
 | Idle blocks take turns, loudest first, at one for two busy ones | A row that moved once ends nearly exact, and rows that move keep two thirds of the bits |

@@ -35,6 +35,29 @@ and the prediction use a copy of the work at 8 bits, not the pieces.
 
 An owner used to undo an abandoned step's change to E, for which it kept the pieces. It now drops E.
 
+## A rest waits for its verdict
+
+That cap also dropped the noise of a sound, long delta that a short one followed, and [exports kept it](bugs/dither-noise-stays.md).
+
+| Option | |
+|---|---|
+| No cap | The noise of a limited delta would count in full |
+| A cap for each step of work | An owner doesn't know the steps, and a delta of zeros has none |
+| Keep what the cap leaves in a second vector, until the verdict | At 0.5 bits the cap always binds, so that vector would never empty |
+| **The cap also counts recent work, times what its verdict left of it** | Chosen. While a far larger delta has no verdict, the whole rest waits. It takes one number in each adoption, and deletes the second vector that closings had |
+
+An owner's work always counts in full. Half feedback now drops only half of what the new work could have undone. These are final losses at 1.2 bits in virtual time, on one seed.
+
+| Job | Before | After |
+|---|---|---|
+| `transformer`; `window` | 1.819; 1.914 | 1.814; 1.913 |
+| `transformer` on 2 sites for 100 steps, with decay and without | 2.537, 2.449 | 2.536, 2.444 |
+| `rare-words`; `own-words`; `lora` | 0.3096; 0.0659; 2.590 | 0.3094; 0.0659; 2.589 |
+| `bowl`; `curves` | 0.00178; 2.02e-5 | 0.00165; 2.02e-5 |
+| `bowl` at twice its rate, in 12 layouts and periods | | The same to 0.4% |
+| `curves` at three times its rate, 200 steps a version | 2.6e-4 | 2.5e-4 |
+| `window`, 200 steps a version | 2.086 | **2.092** |
+
 ## The site's codec
 
 It rounded to the nearest level, so a change under a 30th of its block's largest value waited at the site without limit. It now rounds at random.
@@ -87,5 +110,7 @@ The lab keeps a snapshot of each version, and judges each delta in the first tha
 so one delta is judged only to about a quarter. Each region's deltas together, and each delta in the last snapshot, are judged far more closely. The allowances of 30% and 60% are gone.
 
 We expected the marks to be nearly exact, since zeros give them a frame of their own. They are, in a model of 40,000 values. With 2M values a mark is off by 0.3 at 1.2 bits, and by 1.5 at 0.5,
-which is within the stated noise, and we haven't found why. So the check measures the marks' scatter within each delta, and caps that at the stated noise.
+which is within the stated noise. So the check measures the marks' scatter within each delta, and caps that at the stated noise.
+The cause was found much later, and was the lab's. Its zeros were always 1,024 values, since the lab's own `kTileValues` hid the codec's. So in a large model the marks shared their frame with a busy matrix.
+Through real hubs with 2M values, a mark is off by up to 0.03 beside busy values, and by 0.0002 behind a whole frame of zeros. The lab's marks summed to 0.999 of their due, so no work was lost. The lab now has the right gap.
 A mutant that holds a fifth of each step back for one version fails both checks.

@@ -3,7 +3,7 @@
 // runs.
 #include <cstdio>
 
-#include "numeric/codec.h"
+#include "numeric/feedback.h"
 #include "numeric/kernels.h"
 #include "numeric/samples.h"
 
@@ -19,6 +19,7 @@ void PrintCell(double target, const std::vector<float>& sample) {
   std::mt19937 random(1);
   std::vector<float> work(sample.size());
   std::vector<float> rest(sample.size());
+  std::vector<Feedback> feedback(sample.size() / kShardValues);
   std::vector<float> missed(sample.size());
   for (std::size_t round = 0; round < kRounds; ++round) {
     for (std::size_t row = 0; row < sample.size(); row += kRow) {
@@ -30,8 +31,9 @@ void PrintCell(double target, const std::vector<float>& sample) {
     AddScaled(work, 1, missed);
     std::size_t bytes = 0;
     for (Range shard{0, kShardValues}; shard.first < sample.size(); shard.first = shard.end()) {
-      const Bytes run = EncodeWithFeedback({.bits = target, .dither = round}, shard.Of(work),
-                                           shard.Of(rest), {.first = shard.first});
+      const Bytes run = feedback[shard.first / kShardValues].Encode(
+          {.bits = target, .dither = round}, shard.Of(work), shard.Of(rest),
+          {.first = shard.first});
       AddDecoded(run, -1, shard.Of(missed));
       bytes += run.size();
     }

@@ -53,9 +53,29 @@ So the leader waits for no seal, and a stop has no more versions than before. Th
 | 100 equal steps of one vector | 0.03, 0.06 | 0.06 | 0.10, 0.13 |
 | The same, beside masked tensors | 0.04, 0.06 | 0.14 | 0.28 |
 
-**The third cause is noise that is dropped in the middle of a run, and is open.** The last two rows didn't gain, and were worse in these runs, which had a load of over 100 on 32 cores.
-In one of them a delta of 41 steps was followed by one of 2 steps. A delta feeds back at most twice its own squares, so nearly all of the long one's noise stayed. The first versions also halve their feedback.
+**The third cause is noise that is dropped in the middle of a run, and is mended for uneven deltas.** The last two rows didn't gain, and were worse in these runs, which had a load of over 100 on 32 cores.
+In one of them a delta of 41 steps was followed by one of 2 steps. A delta fed back at most twice its own squares, so nearly all of the long one's noise stayed. The first versions also halve their feedback.
 Sites undo such noise wherever a gradient sees it: [dropping rests every 10 versions](../dither.md#losses-before-and-after) cost no job any loss. These two jobs have no gradient.
-A cure would keep the rest until the verdict says that the long delta wasn't limited. We didn't build that, since sites that have undone the noise meanwhile would get it a second time.
 
-Rows of 16 values probably get their busy neighbours' step, since a frame's map has no room for each of them. That is read from the code. They have no test.
+Noise is now [weighed like the work that it came from](../residuals.md#a-rest-waits-for-its-verdict). We had feared that sites undo the noise meanwhile, and then get it a second time.
+But undoing is work, and the cap bound only where the later work was far smaller than the noise.
+
+**The fourth cause was narrow rows that starved their frame, and is mended.** Our guess had been that rows of 16 values get their busy neighbours' step. They often do, but feedback takes all of that back.
+The harm came where the map did cut them apart. Each then passed for "a few values by themselves", and got a step that is 8 times finer. That left the other values so few bits that their noise grew from run to run, until the cap dropped it.
+With 80% busy rows in a frame of 1,024, 30 runs lost 7 times one run's size. Parts that are cut around a quiet stretch now get the usual step. The format is the same.
+
+These are errors of an export over the whole move, through real hubs at 1.2 bits, with no gradient. The tests are in `test_taking_noise_back.py`.
+
+| Job | Before | After |
+|---|---|---|
+| One delta is 30 times the others | 0.92 | Under 0.1 |
+| Quiet rows of 16 values, over the busy rows' move | 0.63 | 0.012 |
+| Five equal versions | 0.23 | 0.23 |
+| Ten versions of 50 steps, in three runs | 0.40 to 0.43 | 0.38 to 0.47 |
+
+`SharedVectorsTest.NoNoiseStays*` draws sizes and late verdicts at random, and `Feedback.LetsNoNoisePileUpInNarrowRows*` sweeps widths.
+
+**What is open is half feedback:** in the second version, in versions of over 32 steps, and under the alarm. Two cases look alike when a region seals. In a stiff bowl the sites are about to undo the noise,
+and all feedback [ends at a loss of 3.4, not 0.06](../dither.md#feedback). In a value with no gradient nobody undoes it. The sites see the noise only after that seal, so nothing yet tells the two apart.
+Taking the other half back at the closing would put noise into the stiff directions, where it costs loss, to take it out of flat ones, where it costs none. We didn't try that.
+The second version could go by the first deltas' steps, which is left to try. `Limits.KnownBugLongVersionsTakeTheirNoiseBack` and `test_the_noise_of_the_first_version_is_taken_back` are expected to fail.

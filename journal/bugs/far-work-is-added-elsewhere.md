@@ -33,7 +33,7 @@ exports had a loss of 0.011 to 0.013 for 0.0077.
 **Why it was undone.** An independent test of it found a wrong answer. A site that had been away for 80 versions gave a restarted hub its model, which the region kept and labelled with each new version.
 A new site then joined at version 110 with the weights of about 22, and work on them had no age (2 of 2 runs). Bounding the wait by the donor's version would narrow that, but a kept model still needs its own version as its label.
 
-**Tests.** These jumps are [at sites, and not in versions](../loss-after-faults.md), and P6 says so. `RestartedHub.PutsItsSitesOnItsOwnVersion` and `LateRegion.KeepsMost*` pin what happens. `RestartedHub.GivesNoOlderModel*` has the case that undid the attempt.
+**Tests.** These jumps are [at sites, and not in versions](../loss-after-faults.md), and P6 says so. `RestartedHub.PutsItsSitesOnItsOwnVersion` and `LateRegion.KeepsMost*` pin what happens, and `RestartedHub.KnownBugLetsItsSitesKeepTheirProgress` is expected to fail. `RestartedHub.GivesNoOlderModel*` has the case that undid the attempt.
 
 ## A second attempt, with a true label
 

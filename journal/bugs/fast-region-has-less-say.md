@@ -23,4 +23,4 @@ with one fast region and three at a third of its speed, as means of two seeds. T
 | Two texts, 8 | 2.270 | 2.283 | 2.278 |
 | Two texts, 48 | 2.318 | 2.339 | 2.324 |
 
-**Test.** `Limits.AFasterRegionLosesUpToATenthOfItsSayInLongVersions`. Its model has no pace at all, and gives 0.68. [The manual](../../docs/concepts.md#what-to-expect-of-the-rule) states this as a property of the rule.
+**Test.** `Limits.KnownBugAFasterRegionHasItsSayInLongVersions` is expected to fail. Its model has no pace at all, and gives 0.68. [The manual](../../docs/concepts.md#what-to-expect-of-the-rule) states this as a property of the rule.

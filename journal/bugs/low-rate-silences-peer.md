@@ -16,7 +16,7 @@ has weights of 0.1, beside which its bad update is unlikely.
 **Cost.** Of two members that start together with small steps, as in fine-tuning, one with too high a rate is no longer limited. `status` still names a size that stands out.
 
 **What stays.** A sound member that joins its only, mistaken peer later is still limited, since it looks just like a mistaken one that joins a sound run:
-`SizeLimit.OnlyAThirdMemberShowsThatALateOneIsSoundAndItsPeerHasTooLowARate`. [The manual](../../docs/concepts.md#what-work-weighs) states this.
+`SizeLimit.KnownBugASoundLateMemberIsNotLimitedByItsOnlyPeersLowRate` is expected to fail. [The manual](../../docs/concepts.md#what-work-weighs) states this.
 
 No rule that sees only sizes can get both right. In these runs of `window`, a site joins at step 200 with 100 times its peer's rate. Only the first weights differ.
 

@@ -13,4 +13,4 @@ A region can do the same with one decoding: it scales up the rows of its next de
 It wasn't kept either, and no cure can be. To a hub, such a row is just a value that one region alone moves. P2 says that the model holds that region's share of it, and data-parallel Adam
 moves it in full. So does Adam only: under SGD the share is right.
 
-**Test.** `Limits.AValueThatOneOfFourRegionsTrainsMovesAQuarterAsFar`. [The manual](../../docs/concepts.md#what-to-expect-of-the-rule) states this as a property of the rule.
+**Test.** `Limits.KnownBugAValueThatOneRegionTrainsMovesLikeOneThatAllTrain` is expected to fail. [The manual](../../docs/concepts.md#what-to-expect-of-the-rule) states this as a property of the rule.

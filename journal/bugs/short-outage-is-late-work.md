@@ -14,7 +14,10 @@
 Under 45 steps the versions' loss didn't rise in 5 runs, and ordinary versions of that length have the same gain: `Outage.OneOfUnder45StepsEndsWithTheUsualGain`.
 
 **Open.** The third case. With versions of 20 steps and a cut of 1 or 1.5 s, the versions' loss rose over 5% in 5 of 7 runs, and at most 1.8 times.
-`Outage.OneOfAFewLongVersionsEndsWithNoGain` is expected to fail: at the main job's pace, an outage of 24 s ends with a gain of 2.6.
+`Outage.KnownBugOneOfAFewLongVersionsEndsWithNoGain` is expected to fail: a cut of 10 s at 0.2 s a step ends with a gain of 1.6.
+
+Our first such test was faulty. It cut for 24 s at the main job's pace, stopped before the outage's version, and took an ordinary version's gain of 2.6 for that one's.
+The tests now wait for the outage's version. That cut ends with no gain, and is an ordinary test.
 
 **Considered, and not built.** Leaving two versions out of the age would find most such outages. But one slow region's first deltas would then be at the border,
 and [taking one region's work for an outage](return-passes-for-outage.md) has raised a version's loss 76 times. Safer evidence would be that every working region's next delta is long.

@@ -20,3 +20,7 @@ That usually makes 4, and on a busy machine 5. 0.2.0 hid this, since it [undid t
 
 **What is left.** With the default S, a clean restart of all hubs can cost a sixth of the outage's work, or more. Two changes might lessen that, and neither was tried.
 A site could seal its first steps apart, since it usually merges the closing version at once and trains all the rest from there. And a restarted hub need not expect a version before its first delta.
+`test_a_clean_restart_of_all_hubs_discounts_no_work` is expected to fail.
+
+Two related losses have expected failures too. A region that misses over 39 versions loses its work, as P3 demands: `LateRegion.KnownBugItsWorkCounts*`.
+And a sample is done however little a discount or limit left of its work, since P9 allows it in no version twice: `OpenDeltaTest.KnownBugSamplesWhoseWorkHardlyCounts*`.

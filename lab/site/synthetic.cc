@@ -173,7 +173,8 @@ Result<std::unique_ptr<Workload>> MakeSynthetic(const SiteSettings& settings,
     }
     stripes.push_back(range);
   }
-  const std::uint64_t frame_values = std::min<std::uint64_t>(layout->shard(0).count, kTileValues);
+  const std::uint64_t frame_values =
+      std::min<std::uint64_t>(layout->shard(0).count, headwater::kTileValues);
   return {std::make_unique<Synthetic>(settings, std::move(stripes), marks, frame_values,
                                       SiteRandom(settings, earlier_steps))};
 }

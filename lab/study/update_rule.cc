@@ -36,11 +36,11 @@ UpdateRule::UpdateRule(const RuleSettings& settings, const Floats& weights,
       threads_(threads),
       weights_(weights),
       velocity_(weights.size(), 0.0F),
-      rest_(velocity_),
+      rest_{velocity_},
       acknowledged_(weights),
       sealed_at_(settings.seal_lag_steps),
       next_seal_(sealed_at_ + settings.version_steps) {
-  for (const float share : shares) regions_.push_back({share, weights, velocity_, velocity_});
+  for (const float share : shares) regions_.push_back({share, weights, velocity_, {velocity_}});
   const std::uint64_t most =
       std::max(kLeastShardValues, weights.size() / kShards / kBlockValues * kBlockValues);
   for (std::uint64_t first = 0; first < weights.size(); first += most) {
@@ -142,14 +142,15 @@ void UpdateRule::Seal(double now, bool closing) {
     drifts.push_back(std::sqrt(SumOfSquares(region.unsealed) / values));
     shares.push_back(region.share / (1 - missing_share));
     flight.deltas[index] = std::exchange(region.unsealed, Floats(sum.size(), 0.0F));
-    if (closing) std::swap(flight.deltas[index], region.rest);
+    if (closing) std::swap(flight.deltas[index], region.rest.values);
     alignments.push_back(Cosine().Add(flight.deltas[index], velocity_).value());
     region.alignment = alignments.back();
-    AddScaled(Send(is_last ? BitsOfLast(bits) : bits, flight.deltas[index], region.rest),
-              shares.back(), sum);
+    AddScaled(
+        Send(is_last ? BitsOfLast(bits) : bits, flight.deltas[index], region.rest, versions_ + 1),
+        shares.back(), sum);
   }
-  if (closing) std::swap(sum, rest_);
-  flight.values = Send(closing ? std::max(bits, kClosingBits) : bits, sum, rest_);
+  if (closing) std::swap(sum, rest_.values);
+  flight.values = Send(closing ? std::max(bits, kClosingBits) : bits, sum, rest_, 0);
   if (const std::uint64_t every = settings_.drop_every; every > 0 && (versions_ + 1) % every == 0) {
     DropRests(versions_ / every % regions_.size());
   }
@@ -194,24 +195,31 @@ void UpdateRule::See(std::size_t flight, const Range& tile) {
   }
 }
 
-Floats UpdateRule::Send(double bits, const Floats& work, Floats& rest) {
+Floats UpdateRule::Send(double bits, const Floats& work, Rest& rest, std::uint64_t sequence) {
   const Codec codec{.bits = bits,
                     .half_feedback = HalvesFeedback(settings_.hub, bits, run_.drift),
                     .dither = ++runs_sent_};
   Floats decoded(work.size(), 0.0F);
+  rest.feedback.resize(shards_.size());
   ParallelFor(threads_, shards_.size(), [&](std::size_t index) {
-    for (const Range& tile : TilesIn(shards_[index])) {
-      AddDecoded(EncodeWithFeedback(codec, tile.Of(work), tile.Of(rest), {.first = tile.first}), 1,
-                 tile.Of(decoded));
+    const std::vector<Range> tiles = TilesIn(shards_[index]);
+    rest.feedback[index].resize(tiles.size());
+    for (std::size_t at = 0; at < tiles.size(); ++at) {
+      const Range& tile = tiles[at];
+      Feedback& feedback = rest.feedback[index][at];
+      feedback.Settle(versions_ - flights_.size(), 1);
+      AddDecoded(feedback.Encode(codec, tile.Of(work), tile.Of(rest.values), {.first = tile.first},
+                                 sequence),
+                 1, tile.Of(decoded));
     }
   });
   return decoded;
 }
 
 void UpdateRule::DropRests(std::size_t hub) {
-  Scale(0, regions_[hub].rest);
+  Scale(0, regions_[hub].rest.values);
   for (std::size_t shard = hub; shard < shards_.size(); shard += regions_.size()) {
-    Scale(0, shards_[shard].Of(rest_));
+    Scale(0, shards_[shard].Of(rest_.values));
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/floats.h"
 #include "base/layout.h"
+#include "numeric/feedback.h"
 #include "study/settings.h"
 
 namespace headwater::lab {
@@ -32,11 +33,15 @@ class UpdateRule {
   [[nodiscard]] double bits() const { return bits_; }
 
  private:
+  struct Rest {
+    Floats values;
+    std::vector<std::vector<Feedback>> feedback;  // For each shard's tiles.
+  };
   struct Region {
     float share = 0;
     Floats model;
     Floats unsealed;
-    Floats rest;           // The noise of its last delta.
+    Rest rest;             // The noise of its last delta.
     double alignment = 0;  // Of that delta.
     std::uint64_t versions_missed = 0;
   };
@@ -57,8 +62,8 @@ class UpdateRule {
   void Rejoin(Region& region);
   void Seal(double now, bool closing);
   void See(std::size_t flight, const Range& tile);
-  // What `work` decodes to.
-  [[nodiscard]] Floats Send(double bits, const Floats& work, Floats& rest);
+  // What `work` decodes to. `sequence` is as in Feedback.
+  [[nodiscard]] Floats Send(double bits, const Floats& work, Rest& rest, std::uint64_t sequence);
   void DropRests(std::size_t hub);
 
   RuleSettings settings_;
@@ -67,7 +72,7 @@ class UpdateRule {
   std::vector<Region> regions_;
   Floats weights_;
   Floats velocity_;
-  Floats rest_;  // The noise of the last step.
+  Rest rest_;  // The noise of the last step.
   std::deque<Flight> flights_;
   Floats acknowledged_;
 

@@ -29,7 +29,7 @@ struct Codec {
   bool keeps_zero = false;
   // Keeps a tensor from starving beside far larger ones, as numeric/quiet_stretches.h describes.
   bool leveled = false;
-  // For EncodeWithFeedback: takes back only half of the last noise, as sites undo the rest.
+  // For Feedback: takes back only half of the last noise, as sites undo the rest.
   bool half_feedback = false;
   // Chooses the dithered codec, at any `bits` up to 8 as a target average, and seeds its dither. No
   // two runs that are summed may have one seed and one Seams::first. A value's error is zero on
@@ -83,18 +83,6 @@ Bytes Encode(Codec codec, std::span<float> values);
 
 // Encode for a run between hubs. It keeps zeros and is leveled, in no more bytes than that needs.
 Bytes EncodeTensors(Codec codec, std::span<float> values, Seams seams);
-
-// Encodes one tile of a delta or a step, dithered or lossless, so that it decodes to `work` on
-// average. `rest` is the noise of the tile's last run, or zeros. This run takes that back, as far
-// as is safe, and leaves its own there. A rest holds no work, so it may be zeroed at any time.
-//
-// A far smaller run, as the last one often is, leaves some of that noise in place. `unfed` then
-// gets that part as a run, for a closing version, and keeps it until the tile has work again.
-Bytes EncodeWithFeedback(Codec codec, std::span<const float> work, std::span<float> rest,
-                         Seams seams, Bytes* unfed = nullptr);
-
-// A closing version takes back no noise from before a region's last so many deltas.
-inline constexpr std::uint64_t kRunsInRest = 8;
 
 // What a dithered or lossless run says of its error against the values that were encoded. Returns
 // the expected sum of squares, or a bound on that where many values were zero. Unless `bounds` is

@@ -22,7 +22,7 @@ constexpr float kUnevenRatio = 4;
 constexpr double kBitsOfEntry = 14;
 
 // A few values by themselves, such as a rare change, get a finer step for little more than their
-// entries take anyway.
+// entries take anyway. Narrow rows of uneven sizes don't, or they would take the others' bits.
 constexpr std::size_t kFewValues = 16;
 constexpr float kFinerForFew = 8;
 
@@ -131,20 +131,20 @@ class Mapper {
   }
 
   // NOLINTNEXTLINE(misc-no-recursion): a block has only so many values.
-  void AddPart(std::size_t first, std::size_t end) {
+  void AddPart(std::size_t first, std::size_t end, bool is_whole = true) {
     if (LiveIn(first, end).none()) return;
     const float mean = MeanOf(first, end);
     const auto quiet = survey_.uneven && mean > 0 ? QuietStretch(first, end, mean) : std::nullopt;
-    if (!quiet) return AddAroundZeros(first, end, mean);
-    AddPart(first, quiet->first);
-    AddPart(quiet->first, quiet->end());
-    AddPart(quiet->end(), end);
+    const bool are_few = is_whole && LiveIn(first, end).count() <= kFewValues;
+    if (!quiet) return AddAroundZeros(first, end, are_few ? mean / kFinerForFew : mean);
+    AddPart(first, quiet->first, /*is_whole=*/false);
+    AddPart(quiet->first, quiet->end(), /*is_whole=*/false);
+    AddPart(quiet->end(), end, /*is_whole=*/false);
   }
 
   void AddAroundZeros(std::size_t first, std::size_t end, float mean) {
     const Flags live = LiveIn(first, end);
     const Flags zeros = (~Flags() << first) & ~(~Flags() << end) & ~live;
-    if (live.count() <= kFewValues) mean /= kFinerForFew;
     // A rounded value takes half a bit more for the same noise.
     const std::size_t runs = (zeros & ~(zeros << 1)).count();
     const bool names_all =

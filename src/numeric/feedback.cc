@@ -1,11 +1,11 @@
-// How much of a run's noise the next run takes back. journal/dither.md has the trials.
+#include "numeric/feedback.h"
+
 #include <algorithm>
 #include <cmath>
 #include <functional>
 #include <vector>
 
 #include "base/check.h"
-#include "numeric/codec.h"
 #include "numeric/dither_kernels.h"
 #include "numeric/kernels.h"
 #include "numeric/tiles.h"
@@ -13,15 +13,16 @@
 namespace headwater {
 namespace {
 
-// In squares. The noise of a far larger run would drown this one's work. And where all work ends,
-// so does noise.
+// In squares. More noise than this came from work that didn't count, and would drown work that
+// does.
 constexpr double kMostOverWork = 2;
+// Each run leaves less than this share of an earlier run's noise, in squares.
+constexpr double kFading = 0.5;
 // An idle block's noise is taken back until it is this far below the tile's work.
 constexpr double kLeastOfWork = 0x1p-14;
 constexpr std::size_t kLeastIdleBlocks = 4;
 // From here on there is too little noise to feed on itself, whatever sites make of it.
 constexpr double kHarmlessBits = 4;
-constexpr double kUnfedBits = 5;
 
 // Noise that is coded again makes new noise, of D times its squares. So the least stays in all if a
 // run takes back 1 / (1 + D) of it, and leaves the remainder to the next ones. This is that share
@@ -59,8 +60,8 @@ void Swap(std::span<const Range> blocks, std::span<float> values, std::span<floa
 
 }  // namespace
 
-Bytes EncodeWithFeedback(Codec codec, std::span<const float> work, std::span<float> rest,
-                         Seams seams, Bytes* unfed) {
+Bytes Feedback::Encode(Codec codec, std::span<const float> work, std::span<float> rest, Seams seams,
+                       std::uint64_t sequence) {
   HW_CHECK(work.size() == rest.size() && work.size() <= kTileValues);
   HW_CHECK(codec.dither || codec.bits == kLossless.bits);
   const double work_squares = SumOfSquares(work);
@@ -70,18 +71,24 @@ Bytes EncodeWithFeedback(Codec codec, std::span<const float> work, std::span<flo
   const TileScratch aside(waiting.size() * kBlockValues);
   Swap(waiting, rest, *aside);
 
-  if (unfed != nullptr && work_squares != 0) *unfed = {};
+  std::erase_if(unjudged_, [&](const auto& run) { return run.first + kRunsInRest <= sequence; });
   const TileScratch later(work.size());
   if (const double squares = SumOfSquares(rest); squares > 0 && std::isfinite(squares)) {
-    const double share = std::min(1.0, std::sqrt(kMostOverWork * work_squares / squares));
-    if (unfed != nullptr && share < 1) {
-      const TileScratch left(rest);
-      Scale(static_cast<float>(1 - share), *left);
-      *unfed = EncodeTensors({kUnfedBits}, *left, seams);
-    }
+    const auto share_beside = [squares](double other) {
+      return std::min(1.0, std::sqrt(kMostOverWork * other / squares));
+    };
+    const double trusted = std::max(work_squares, counted_);
+    const auto is_far_larger = [&](const auto& run) {
+      return run.second > kMostOverWork * trusted;
+    };
+    const bool awaits_verdict =
+        share_beside(trusted) < 1 && std::ranges::any_of(unjudged_, is_far_larger);
+    // Sites can't have undone more noise than their work is large.
     const bool halved = codec.half_feedback && codec.bits < kHarmlessBits;
-    const double taken = halved ? share / 2 : share;
-    const double now = taken * ShareAtOnce(codec.bits);
+    const double undone = halved ? share_beside(work_squares) / 2 : 0;
+    const double taken = (awaits_verdict ? 1 : share_beside(trusted)) - undone;
+    // Where all work ends, so does noise.
+    const double now = awaits_verdict || work_squares == 0 ? 0 : taken * ShareAtOnce(codec.bits);
     AddScaled(rest, static_cast<float>(taken - now), *later);
     dither::FeedBack(work, static_cast<float>(now), rest);
   } else {
@@ -90,7 +97,19 @@ Bytes EncodeWithFeedback(Codec codec, std::span<const float> work, std::span<flo
   Bytes encoded = EncodeTensors(codec, rest, seams);
   if (codec.bits != kLossless.bits) dither::KeepRest(work, *later, rest);
   Swap(waiting, rest, *aside);
+
+  if (work_squares > 0 && std::isfinite(work_squares)) {
+    counted_ *= kFading;
+    unjudged_[sequence] = work_squares;
+    if (sequence == 0) Settle(0, 1);
+  }
   return encoded;
+}
+
+void Feedback::Settle(std::uint64_t sequence, double kept) {
+  while (!unjudged_.empty() && unjudged_.begin()->first <= sequence) {
+    counted_ = std::max(counted_, kept * kept * unjudged_.extract(unjudged_.begin()).mapped());
+  }
 }
 
 }  // namespace headwater

@@ -192,6 +192,9 @@ class RegionalStripe {
   // The pieces of the rest that this delta has left, which no later delta then takes back. They are
   // zeros if a later one has been sealed.
   virtual std::vector<Blob> TakeRest(const SealOrder& order) = 0;
+  // The deltas up to this one have their verdicts, which left at least `kept` of each. Later deltas
+  // take back no more of their noise than that.
+  virtual void Settle(std::uint64_t sequence, double kept) = 0;
   // Calls `change` for these tiles of the stripe's layout, on several threads. It may change R at
   // any time, and A while the region is held.
   virtual void Edit(std::span<const Tile> tiles, const Change& change) = 0;

@@ -92,6 +92,8 @@ struct SiteUpdate {
   Squares squares;
   std::vector<float> decay;  // These are as in proto::Offer.
   Unit unit = Unit::kUnknown;
+  double usual_squares = 0;  // These two are sums over the ranks.
+  double inherited_squares = 0;
   std::uint32_t fp32_tensors = 0;  // As in Applicant.
   std::optional<double> loss;      // The mean of the ranks'.
   std::vector<std::uint32_t> batches;

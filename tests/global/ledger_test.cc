@@ -8,6 +8,7 @@
 #include "base/convert.h"
 #include "global/leader/rests.h"
 #include "numeric/codec.h"
+#include "numeric/feedback.h"
 
 namespace headwater {
 namespace {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/pack.h"
+#include "main/known_bug.h"
 
 namespace headwater {
 namespace {
@@ -30,6 +31,7 @@ class RunHealthTest : public testing::Test {
         judgement.mutable_tally()->set_size(size);
         judgement.mutable_tally()->add_steps(8);
         if (!std::isnan(loss)) judgement.mutable_tally()->set_loss(static_cast<float>(loss));
+        if (is_last && !sites.empty()) Write(HealthOf(sites), *judgement.mutable_tally());
       }
       if (version_ % 10 == 0) {
         kept_[version_].set_version(version_);
@@ -73,9 +75,10 @@ class RunHealthTest : public testing::Test {
   [[nodiscard]] std::size_t snapshot_bytes() const { return Pack(health_.evaluations()).size(); }
   [[nodiscard]] proto::RunHealth report() const { return health_.Report(kept_); }
 
-  std::uint64_t last_tokens = 1000;  // These three are of the last region.
+  std::uint64_t last_tokens = 1000;  // These four are of the last region.
   float silent = 0;
   std::optional<proto::Outlier> outlier;
+  std::vector<Vitals> sites;
   float size = 1;
 
  private:
@@ -368,6 +371,32 @@ TEST_F(RunHealthTest, ALongSlowRuinIsFoundAndKeepsItsEvidenceInBoundedMemory) {
   EXPECT_EQ(report().figures_size(), kShownFigures);
   EXPECT_EQ(report().figures(0).name(), "loss");
   EXPECT_LT(snapshot_bytes(), 10'000);
+}
+
+TEST_F(RunHealthTest, KnownBugALargeSiteWithAFarLossCountsThoughTwoSmallOnesAreFurther) {
+  for (const double tokens : {100, 100, 100, 100, 290, 16, 16}) {
+    sites.push_back({std::to_string(sites.size()), tokens, 2, 1});
+  }
+  Train(50, {2});
+  sites[4].loss = 10;
+  sites[5].loss = 15;
+  sites[6].loss = 16;
+  Train(50, {2});
+  for (Vitals& site : sites) site.loss = 20;
+  Train(5, {20});
+  ASSERT_TRUE(report().has_good_version());
+  KnownBug([&] { EXPECT_LE(report().good_version(), 50); });
+}
+
+// Regions report in every 30th version, by turns. The last one's loss is far after version 90.
+TEST_F(RunHealthTest, KnownBugAnOldLossVouchesForNoLaterVersion) {
+  for (int version = 1; version <= 120; ++version) {
+    std::vector<double> losses(3, NAN);
+    if (version % 10 == 0) losses[(version / 10 + 2) % 3] = version == 120 ? 20 : 2;
+    Train(1, losses);
+  }
+  ASSERT_TRUE(report().has_good_version());
+  KnownBug([&] { EXPECT_LE(report().good_version(), 90); });
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "numeric/codec.h"
+#include "numeric/feedback.h"
 #include "numeric/kernels.h"
 #include "numeric/samples.h"
 
@@ -211,7 +212,7 @@ TEST(Dither, DamagedRunsAreRefusedOrDecodeToFiniteValues) {
 // One sender's runs, and how far their sum is from that of its work.
 struct Stream {
   Values Send(const Values& work) {
-    const Bytes run = EncodeWithFeedback(Dithered(bits, ++runs), work, rest, {});
+    const Bytes run = feedback.Encode(Dithered(bits, ++runs), work, rest, {});
     Values decoded = Decode(run, work.size());
     AddScaled(decoded, 1, error);
     AddScaled(work, -1, error);
@@ -223,6 +224,7 @@ struct Stream {
   unsigned runs = 0;
   Values rest = Values(kCount);
   Values error = Values(kCount);
+  Feedback feedback;
 };
 
 TEST(Feedback, KeepsTheNoiseOfManyRunsToThatOfOne) {
@@ -257,11 +259,12 @@ TEST(Feedback, HalfOfItLetsNoiseFadeThatTheWorkUndoes) {
   const auto error_after = [](bool half_feedback, float undone) {
     Values error = Gaussian(Stream::kCount, 1);
     Values rest(error.size());
+    Feedback feedback;
     for (std::uint64_t run = 0; run < 20; ++run) {
       Values work = error;
       Scale(-undone, work);
       const Codec codec{.bits = 1.2, .half_feedback = half_feedback, .dither = run};
-      AddDecoded(EncodeWithFeedback(codec, work, rest, {}), 1, error);
+      AddDecoded(feedback.Encode(codec, work, rest, {}), 1, error);
     }
     return SumOfSquares(error) / Stream::kCount;
   };
@@ -288,6 +291,23 @@ TEST(Feedback, NoiseEndsWhereWorkHasEnded) {
       const Values moved =
           Changed(stream.Send(work), [&](auto at, float x) { return each.stops(at) ? x : 0; });
       EXPECT_EQ(SumOfSquares(moved), 0) << each.name << " at " << bits;
+    }
+  }
+}
+
+TEST(Feedback, LetsNoNoisePileUpInNarrowRowsOfUnevenSizes) {
+  for (const std::size_t width : {4, 8, 16, 32}) {
+    for (const std::size_t busy_of_ten : {1, 2, 5, 8, 9}) {
+      std::mt19937 random(1);
+      Values sizes(Stream::kCount / width);
+      for (float& size : sizes) size = random() % 10 < busy_of_ten ? 1 : 0.01F;
+      Stream stream;
+      for (int run = 0; run < 30; ++run) {
+        stream.Send(Changed(Gaussian(Stream::kCount, run),
+                            [&](auto at, float x) { return sizes[at / width] * x; }));
+      }
+      AddScaled(stream.rest, 1, stream.error);
+      EXPECT_LT(SumOfSquares(stream.error), 0.01 * Stream::kCount) << width << " " << busy_of_ten;
     }
   }
 }

@@ -20,21 +20,25 @@ float GainAfterAnOutage(double cut_s, double step_s = 1, bool quick_links = fals
     for (RegionId to = 0; to < 5; ++to) run.SetDelay(region, to, FromSeconds(0.1 * step_s));
   }
   run.RunUntil(cut_at_s);
-  const std::uint64_t before = run.ledger().size();
+  std::uint64_t seen = run.ledger().size();
   for (RegionId region = 0; region < 5; ++region) run.CutOff(region, cut_s);
-  run.RunUntil(cut_at_s + cut_s + std::max(5.0, 30 * step_s));
   float most_steps = 0;
   float gain = 0;
-  for (std::uint64_t index = before + 1; index <= run.ledger().size(); ++index) {
-    const proto::Manifest manifest = run.ledger().at(index);
-    float steps = 0;
-    for (const proto::Judgement& judgement : manifest.judgements()) {
-      steps += judgement.share() * judgement.steps();
+  const double due_steps = 0.5 * cut_s / step_s;
+  for (int waited_s = 0; most_steps < due_steps && waited_s < 60; ++waited_s) {
+    run.RunUntil(cut_at_s + cut_s + std::max(5.0, 30 * step_s) + waited_s);
+    while (seen < run.ledger().size()) {
+      const proto::Manifest manifest = run.ledger().at(++seen);
+      float steps = 0;
+      for (const proto::Judgement& judgement : manifest.judgements()) {
+        steps += judgement.share() * judgement.steps();
+      }
+      if (steps <= most_steps) continue;
+      most_steps = steps;
+      gain = manifest.rule().rate() / (1 - manifest.rule().momentum());
     }
-    if (steps <= most_steps) continue;
-    most_steps = steps;
-    gain = manifest.rule().rate() / (1 - manifest.rule().momentum());
   }
+  EXPECT_GE(most_steps, due_steps) << "no version holds the outage's work";
   return gain;
 }
 
@@ -75,8 +79,11 @@ TEST_P(TwoOutages, AFewSecondsApartGiveNoMomentumToTheWorkOfEither) {
 INSTANTIATE_TEST_SUITE_P(HealsOfSeconds, TwoOutages, testing::Values(2, 3, 5));
 
 // At the main job's pace, these 60 steps are those of six versions.
-TEST(Outage, OneOfAFewLongVersionsEndsWithNoGain) {
-  const float gain = GainAfterAnOutage(24, 0.4);
+TEST(Outage, OneOfSixVersionsEndsWithNoGain) { EXPECT_NEAR(GainAfterAnOutage(24, 0.4), 1, 0.1); }
+
+// These 50 steps are those of three versions.
+TEST(Outage, KnownBugOneOfAFewLongVersionsEndsWithNoGain) {
+  const float gain = GainAfterAnOutage(10, 0.2);
   KnownBug([&] { EXPECT_NEAR(gain, 1, 0.1); });
 }
 

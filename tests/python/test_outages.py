@@ -7,6 +7,7 @@ from itertools import pairwise
 import numpy as np
 import pytest
 from headwater import ArraySite
+from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun, headwater_command, step_until
 
 STEP = 1e-3 * np.outer(*(np.linspace(1, 2, side, dtype=np.float32) for side in (32, 64)))
@@ -63,6 +64,13 @@ def test_stale_progress_of_an_outage_counts_for_what_its_receipts_say(tmp_path):
     kept = np.mean([receipt.kept for receipt in receipts])
     assert all("max_staleness" in each.reason for each in receipts if each.kept < 1)
     assert np.linalg.norm(held - kept * progress) < 0.15 * np.linalg.norm(kept * progress)
+
+
+def test_a_clean_restart_of_all_hubs_discounts_no_work(tmp_path):
+    *_, receipts = train_through_an_outage(tmp_path / "run", ["north", "south"], max_staleness=2)
+    assert all(each.verdict == "applied" for each in receipts)
+    with known_bug("the versions that a stop makes age all the work that follows"):
+        assert all(each.kept == 1 for each in receipts)
 
 
 def test_a_far_faster_region_that_joins_is_not_taken_for_the_end_of_an_outage(tmp_path):

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "main/known_bug.h"
 #include "work/health.h"
 
 namespace headwater::regional {
@@ -262,6 +263,27 @@ TEST_F(MeterTest, ACapAllowsAJumpThatIsReal) {
 TEST_F(MeterTest, ASiteIsNotNamedBecauseItsPeersLag) {
   Train(5, {}, {.seconds = 20});
   EXPECT_EQ(StatusOf("odd").reason, "");
+}
+
+TEST_F(MeterTest, KnownBugACapHoldsForASiteThatWorksInBursts) {
+  meter.SetCaps({{"odd", 1000}});
+  double tokens = 0;
+  for (int round = 0; round < 80; ++round) {
+    const Work work{.step_tokens = 100'000, .seconds = round % 8 == 7 ? 5.9 : 0.3, .step_s = 0.5};
+    tokens += static_cast<double>(Train(1, work).tokens);
+  }
+  EXPECT_GT(tokens, 0.9 * 80 * 1000);
+  KnownBug([&] { EXPECT_LT(tokens, 1.1 * 80 * 1000); });
+}
+
+TEST_F(MeterTest, KnownBugASoundSiteCountsInFullOnceALowCapIsRemoved) {
+  const Work large{.step_tokens = 4096};
+  ASSERT_EQ(Train(20, large).tokens, 8192);
+  meter.SetCaps({{"odd", 80}});
+  ASSERT_EQ(Train(20, large).tokens, 80);
+  meter.SetCaps({});
+  const std::uint64_t tokens = Train(100, large).tokens;
+  KnownBug([&] { EXPECT_EQ(tokens, 8192); });
 }
 
 }  // namespace

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "main/known_bug.h"
+
 namespace headwater::regional {
 namespace {
 
@@ -138,6 +140,19 @@ TEST_F(OpenDeltaTest, AFarLargerUpdateIsLimitedOutsideTheWhitening) {
   EXPECT_FLOAT_EQ(outcomes[1].share, 0.025F);
   EXPECT_FLOAT_EQ(outcomes[1].cutback.limit(), 0.05F);
   EXPECT_EQ(plain_, (std::vector{false, true}));
+}
+
+TEST_F(OpenDeltaTest, KnownBugSamplesWhoseWorkHardlyCountsAreNotDone) {
+  delta_.SetWeights(0.1);
+  Round({UpdateOf("sound", 0), UpdateOf("bad", 0)}, 0);
+  std::vector updates{UpdateOf("sound", 0), UpdateOf("bad", 0, 0.05)};
+  proto::Trained& samples = updates[1].trained.emplace_back();
+  samples.add_places(0);
+  samples.add_places(8);
+  const UpdateOutcome outcome = Round(updates, 0)[1];
+  ASSERT_EQ(outcome.refusal, "");
+  ASSERT_LT(outcome.share, 0.02);
+  KnownBug([&] { EXPECT_TRUE(outcome.trained.empty()); });
 }
 
 TEST_F(OpenDeltaTest, SitesThatReturnOneByOneAddTheProgressOfAnOutageOnce) {

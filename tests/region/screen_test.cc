@@ -66,5 +66,19 @@ TEST(Screen, LetsOneOrTwoSitesRestartTheirLearningRate) {
   }
 }
 
+TEST(Screen, ANewOneJudgesAnUpdateAndItsHeirAsTheOldOneWouldHave) {
+  for (const double size : {kUsual, 50 * kUsual, 200 * kUsual, 1e4}) {
+    Screen old(kWeights);
+    Passes(old, {Sized(kUsual, 1)});
+    const std::vector<bool> verdict = Passes(old, {Sized(size, 1)});
+    for (const UpdateSize& update :
+         {UpdateSize{.parameters = size, .usual = kUsual},
+          UpdateSize{.parameters = kUsual, .usual = kUsual, .inherited = size}}) {
+      Screen restarted(kWeights);
+      EXPECT_EQ(Passes(restarted, {update}), verdict) << size;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace headwater::regional

@@ -165,5 +165,35 @@ TEST_F(SharedVectorsTest, ThePredictionGetsTheWorkWithoutTheNoise) {
   EXPECT_LT(MeanSquare(error), 1e-3);
 }
 
+// Verdicts come up to three deltas late.
+TEST_F(SharedVectorsTest, NoNoiseStaysOfDeltasOfAnySizesThatCountInFull) {
+  std::mt19937 random(1);
+  std::vector<float> error(all_.count);
+  for (std::uint32_t sequence = 1; sequence <= 40; ++sequence) {
+    const float size = std::array{1.0F, 0.2F, 0.03F, 0.0F}[random() % 4];
+    AddScaled(Decoded(SealWork(sequence, size).pieces), 1, error);
+    AddScaled(Work(sequence), -size, error);
+    vectors_.Settle(sequence - std::min<std::uint32_t>(sequence, random() % 4), 1);
+  }
+  AddScaled(Decoded(vectors_.TakeRest({40, kLossless})), 1, error);
+  EXPECT_LT(MeanSquare(error), 0.02);
+}
+
+TEST_F(SharedVectorsTest, TheNoiseOfAHugeDeltaCountsNoMoreThanItsWork) {
+  std::uint32_t sequence = 0;
+  for (const double kept : {0.0, 0.001}) {
+    for (const std::uint32_t late : {0, 1, 3, 12}) {
+      const std::uint32_t huge = ++sequence;
+      SealWork(huge, 1000);
+      for (std::uint32_t after = 0; after <= late + 1; ++after) {
+        if (after >= late) vectors_.Settle(huge, kept);
+        EXPECT_LT(MeanSquare(Decoded(SealWork(++sequence, 1).pieces)), 5) << late;
+      }
+      vectors_.Settle(sequence, 1);
+      EXPECT_LT(MeanSquare(Decoded(vectors_.TakeRest({sequence, kLossless}))), 5) << late;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace headwater::regional

@@ -59,6 +59,9 @@ class MarkingRegion : public SimRegion {
     void Edit(std::span<const Tile> tiles, const Change& change) override {
       shared.value().Edit(tiles, change);
     }
+    void Settle(std::uint64_t sequence, double kept) override {
+      shared.value().Settle(sequence, kept);
+    }
     void SetGain(float /*gain*/) override {}
 
     const MarkingRegion& region;

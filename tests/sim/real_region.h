@@ -63,6 +63,9 @@ class RealRegion final : public SimRegion, private regional::RegionDriver {
     void Edit(std::span<const Tile> tiles, const Change& change) override {
       shared.value().Edit(tiles, change);
     }
+    void Settle(std::uint64_t sequence, double kept) override {
+      shared.value().Settle(sequence, kept);
+    }
     void SetGain(float /*gain*/) override {}
 
     StripeId id = 0;

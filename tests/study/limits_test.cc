@@ -69,6 +69,23 @@ TEST(Limits, KnownBugLongVersionsReachTheBottomOfABowl) {
   KnownBug([&] { EXPECT_LT(left, 0.005); });
 }
 
+// The export's error over its move, after random steps that no gradient corrects.
+double NoiseLeft(double version_steps) {
+  const auto change = [](std::size_t, int now, std::size_t at, float) {
+    return static_cast<float>(std::sin(static_cast<double>(at + 1) * now * now));
+  };
+  const auto steps = static_cast<int>(40 * version_steps);
+  const Floats exact = Export({.bits = 32, .version_steps = version_steps}, 1, steps, change);
+  Floats error = Export({.version_steps = version_steps}, 1, steps, change);
+  AddScaled(exact, -1, error);
+  return std::sqrt(SumOfSquares(error) / SumOfSquares(exact));
+}
+
+TEST(Limits, KnownBugLongVersionsTakeTheirNoiseBack) {
+  EXPECT_LT(NoiseLeft(4), 0.25);
+  KnownBug([] { EXPECT_LT(NoiseLeft(48), 0.25); });
+}
+
 // Data-parallel Adam moves both as far.
 TEST(Limits, KnownBugAValueThatOneRegionTrainsMovesLikeOneThatAllTrain) {
   const auto change = [](std::size_t region, int, std::size_t at, float) {

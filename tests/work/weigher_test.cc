@@ -266,12 +266,12 @@ TEST(SizeLimit, OfTwoMembersTheOneWithTooHighARateIsLimitedIfItIsLateOrUnlikely)
   }
 }
 
-TEST(SizeLimit, OnlyAThirdMemberShowsThatALateOneIsSoundAndItsPeerHasTooLowARate) {
+TEST(SizeLimit, KnownBugASoundLateMemberIsNotLimitedByItsOnlyPeersLowRate) {
   const Trainer late{.size = [](int) { return 1e-4; }, .joins_at = 200};
   const Trainer too_low{.size = [](int) { return 1e-6; }};
   std::vector two{late, too_low};
   Train(two);
-  EXPECT_EQ(two.front().limited, (2000 - 200) / 2);
+  KnownBug([&] { EXPECT_EQ(two.front().limited, 0); });
   std::vector three{late, too_low, Trainer{.size = late.size}};
   Train(three);
   EXPECT_EQ(three.front().limited, 0);

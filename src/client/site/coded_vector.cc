@@ -1,6 +1,7 @@
 #include "client/site/coded_vector.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "base/runs.h"
 #include "numeric/buffer_writes.h"
@@ -30,6 +31,16 @@ CodedVector::CodedVector(std::span<const Range> runs, std::uint64_t parameter_va
 
 ByteView CodedVector::run(std::size_t index) const {
   return ByteView(bytes_).subspan(offsets_[index], offsets_[index + 1] - offsets_[index]);
+}
+
+double CodedVector::SquaresOfParameters() const {
+  double sum = 0;
+  for (std::size_t index = 0; index < runs() && !holds_buffers(index); ++index) {
+    const Result<double> squares = Inspect(run(index), runs_[index].count);
+    if (!squares.ok()) return std::numeric_limits<double>::infinity();
+    sum += *squares;
+  }
+  return sum;
 }
 
 void CodedVector::Apply(std::size_t index, std::span<float> model) const {

@@ -36,6 +36,9 @@ class CodedVector {
     return {places_[index], runs_[index].count};
   }
 
+  // Infinite if any of them isn't finite.
+  [[nodiscard]] double SquaresOfParameters() const;
+
   // For a model's difference: adds a run of parameters to `model`, or writes one of buffers.
   void Apply(std::size_t index, std::span<float> model) const;
 

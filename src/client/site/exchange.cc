@@ -61,15 +61,21 @@ std::future<void> Exchange::Seal(const Work& work, bool hurry) {
   // Queued under the lock, so that any model that settles this update is queued behind it.
   return Update([&](Session& session) {
     const std::uint64_t update = session.BeginSeal(work);
-    std::packaged_task<void()> task([this, work, hurry, update, codec = CodecOf(session)] {
-      link_.Post([this, work, update, codes = weights_.Seal(update, codec, hurry)] {
+    const auto sealed = std::make_shared<std::promise<void>>();
+    asio::post(worker_, [this, work, hurry, update, sealed, codec = CodecOf(session)] {
+      const std::shared_ptr<const CodedVector> codes = weights_.Seal(update, codec, hurry);
+      link_.Post([this, work, update, codes] {
         if (events_.on_update) {
           events_.on_update(update, work.first_step, work.first_step + work.steps - 1, work.tokens);
         }
         OnSealed(update, codes);
       });
+      sealed->set_value();
+      const double steps = std::max(1.0, static_cast<double>(work.steps - work.empty_steps));
+      const double squares = codes->SquaresOfParameters() / (steps * steps);
+      Update([&](Session& later) { later.OnMeasured(update, squares); });
     });
-    return asio::post(worker_, std::move(task));
+    return sealed->get_future();
   });
 }
 

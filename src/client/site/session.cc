@@ -191,6 +191,7 @@ std::uint64_t Session::BeginSeal(const Work& work) {
   offer.mutable_batches()->Add(work.batches.begin(), work.batches.end());
   *offer.mutable_trained() = stock_.OnSeal(updates_);
   fates_.OnSealed(updates_);
+  lineage_.OnSeal(recovered_from_);
   newest_news_.Clear();
   next_name_.PutIn(newest_news_);
   heard_of_ = next_name_;
@@ -208,6 +209,7 @@ std::optional<proto::Offer> Session::TakeOffer() {
   if (!called_ || sealing_ || (!untaken_ && !out_of_work_ && !declines_)) return std::nullopt;
   called_ = false;
   awaits_credit_ = untaken_.has_value();
+  if (untaken_) lineage_.Describe(*untaken_);
   if (untaken_ && !untaken_->decay().empty()) {
     untaken_->mutable_decay()->Resize(hello_.model().tensors_size(), 0);
   }
@@ -239,6 +241,7 @@ void Session::TakeReceipt(const proto::Receipt& receipt) {
   if (WasSpoiled(receipt.refusal())) stock_.OnSpoiled(receipt.first_update());
   if (last == updates_) untaken_.reset();
   fates_.OnReceipt(receipt);
+  lineage_.OnReceipt(receipt);
 }
 
 std::vector<Fates::News> Session::TakeNews() {
@@ -271,6 +274,7 @@ bool Session::OnApplied(const Restore& restore) {
   if (!before) shown_restore_ = restore;
   if (!before || before->version == restore.version) return false;
   must_reset_ = true;
+  lineage_.OnRestore();
   return true;
 }
 

@@ -11,6 +11,7 @@
 
 #include "base/update_name.h"
 #include "client/site/fates.h"
+#include "client/site/lineage.h"
 #include "client/site/stock.h"
 #include "headwater/result.h"
 #include "headwater/site.h"
@@ -66,6 +67,7 @@ class Session {
   // Numbers an update.
   std::uint64_t BeginSeal(const Work& work);
   void OnSealed(std::uint64_t update);
+  void OnMeasured(std::uint64_t update, double squares) { lineage_.OnMeasured(update, squares); }
   // The loop has ended, and has no work left to seal.
   void OnLastWorkSealed() { out_of_work_ = true; }
   // The answer to the open Call, once there is one.
@@ -161,6 +163,7 @@ class Session {
   std::uint64_t recovered_from_ = 0;  // The weights have been reset since this update.
   UpdateName next_name_;
   Fates fates_;
+  Lineage lineage_;
   Stock stock_{hello_.session()};
 };
 

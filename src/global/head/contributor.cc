@@ -136,12 +136,13 @@ void Contributor::BeginAdoption(const Candidate& candidate) {
   adoption_ = adopter_.Begin(candidate);
   if (!adoption_) return;
   if (is_first && version == 0) working_until_ = context_.now() + kTimeToStart;
-  const std::uint64_t settled_sequence = outbox_.Settle(version, adoption_->anew);
+  const auto [settled_sequence, kept] = outbox_.Settle(version, adoption_->anew);
   long_work_.OnAdopt(version, settled_sequence);
   TellOutlook();
   proto::Task task;
   proto::Task::Adopt& order = *task.mutable_adopt();
   order.set_settled_sequence(settled_sequence);
+  order.set_kept(kept);
   if (candidate.is_sketch) order.set_sketched(version);
   order.set_discard(adoption_->dropped.has_value());
   order.set_anew(adoption_->anew);

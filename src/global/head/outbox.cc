@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/convert.h"
 #include "ledger/ledger.h"
+#include "work/cutback.h"
 
 namespace headwater {
 
@@ -39,17 +40,22 @@ std::optional<proto::DeltaHeader> Outbox::Judge(const proto::Judgement& judgemen
   if (unjudged_.empty() || FromProto(unjudged_.front().id()) != id) return std::nullopt;
   proto::DeltaHeader header = std::move(unjudged_.front());
   unjudged_.pop_front();
-  settled_by_[version] = id.sequence;
+  const Cutback cutback = FromProto(judgement.cutback());
+  const auto kept = static_cast<float>(cutback.discount * cutback.cap * cutback.limit);
+  Settled& settled = settled_by_[version];
+  settled = {id.sequence, std::min(settled.kept, judgement.applied() ? kept : 0)};
   return header;
 }
 
-std::uint64_t Outbox::Settle(VersionNumber version, bool anew) {
+Outbox::Settled Outbox::Settle(VersionNumber version, bool anew) {
+  float kept = 1;
   while (!settled_by_.empty() && settled_by_.begin()->first <= version) {
-    settled_sequence_ = std::max(settled_sequence_, settled_by_.begin()->second);
+    settled_sequence_ = std::max(settled_sequence_, settled_by_.begin()->second.sequence);
+    kept = std::min(kept, settled_by_.begin()->second.kept);
     settled_by_.erase(settled_by_.begin());
   }
   if (anew && !unjudged_.empty()) settled_sequence_ = unjudged_.back().id().sequence();
-  return settled_sequence_;
+  return {settled_sequence_, kept};
 }
 
 }  // namespace headwater

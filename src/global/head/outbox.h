@@ -14,13 +14,18 @@ namespace headwater {
 
 class Outbox {
  public:
+  struct Settled {
+    std::uint64_t sequence = 0;
+    float kept = 1;  // As in proto::Task::Adopt.
+  };
+
   // Deltas must come in order of sequence. The result is valid until its verdict.
   proto::DeltaHeader& Add(const DeltaId& id, const ClosedDelta& work);
   // Takes out the delta that this verdict is for, if it is here. The ledger is at `version`.
   std::optional<proto::DeltaHeader> Judge(const proto::Judgement& judgement, VersionNumber version);
   // The last sequence that a region on `version` no longer adds to its model. A model that starts
   // `anew` holds none of the old one's work.
-  std::uint64_t Settle(VersionNumber version, bool anew);
+  Settled Settle(VersionNumber version, bool anew);
 
   // Oldest first.
   [[nodiscard]] const std::deque<proto::DeltaHeader>& unjudged() const { return unjudged_; }
@@ -29,7 +34,7 @@ class Outbox {
  private:
   std::deque<proto::DeltaHeader> unjudged_;
   // For each version not yet adopted, the last sequence that it or an earlier entry judged.
-  std::map<std::uint64_t, std::uint64_t> settled_by_;
+  std::map<std::uint64_t, Settled> settled_by_;
   std::uint64_t settled_sequence_ = 0;
 };
 

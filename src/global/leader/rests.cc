@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "numeric/codec.h"
+#include "numeric/feedback.h"
 
 namespace headwater {
 namespace {

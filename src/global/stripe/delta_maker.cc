@@ -29,6 +29,7 @@ void DeltaMaker::Adopt(const proto::Task::Adopt& adopt,
   if (adopt.anew() || adopt.discard()) predictor_.Forget();
   gain_ = ComingGain(config_, rule).value_or(gain_);
   TellGain();
+  region_.Settle(adopt.settled_sequence(), adopt.kept());
   predictor_.Follow(step, rule, adopt.settled_sequence(), sketch);
   if (adopt.discard()) {
     // The delta will be refused, so no part of it may reach a later one.

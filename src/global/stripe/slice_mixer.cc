@@ -18,8 +18,8 @@ SliceMixer::Mixed SliceMixer::Mix(std::uint32_t shard, std::uint64_t values, Cod
   for (const Blob& piece : pieces) runs.emplace_back(piece, values);
 
   const std::vector<Range> tiles = CutIntoTiles(values);
-  std::vector<Bytes>& unfed = rests_[shard].unfed;
-  unfed.resize(tiles.size());
+  std::vector<Feedback>& feedback = rests_[shard].feedback;
+  feedback.resize(tiles.size());
   std::vector<Bytes> coded(tiles.size());
   std::atomic<std::size_t> bad_piece = pieces.size();
   ParallelFor(ThreadsForPass(values * pieces.size()), tiles.size(), [&](std::size_t tile) {
@@ -32,10 +32,9 @@ SliceMixer::Mixed SliceMixer::Mix(std::uint32_t shard, std::uint64_t values, Cod
     if (closing) {
       AddScaled(tiles[tile].Of(rest), 1, *sum);
       std::ranges::fill(tiles[tile].Of(rest), 0.0F);
-      if (!unfed[tile].empty()) AddDecoded(std::exchange(unfed[tile], {}), 1, *sum);
     }
-    coded[tile] = EncodeWithFeedback(codec, *sum, tiles[tile].Of(rest),
-                                     {seams.at, seams.first + tiles[tile].first}, &unfed[tile]);
+    coded[tile] = feedback[tile].Encode(codec, *sum, tiles[tile].Of(rest),
+                                        {seams.at, seams.first + tiles[tile].first});
   });
   if (bad_piece == pieces.size()) return {.slice = MakeBlob(JoinTiles(coded))};
   rests_.erase(shard);

@@ -8,6 +8,7 @@
 
 #include "base/floats.h"
 #include "global/stripe/global_model.h"
+#include "numeric/feedback.h"
 
 namespace headwater {
 
@@ -33,7 +34,7 @@ class SliceMixer {
  private:
   struct Rest {
     Floats values;
-    std::vector<Bytes> unfed;  // For each tile, as in EncodeWithFeedback.
+    std::vector<Feedback> feedback;  // For each tile.
   };
 
   std::map<std::uint32_t, Rest> rests_;  // By shard.

@@ -28,6 +28,8 @@ bool Exchange::Offer(const Applicant& rank, const proto::Offer& offer) {
   update_.decay.resize(std::max<std::size_t>(update_.decay.size(), offer.decay_size()));
   std::transform(offer.decay().begin(), offer.decay().end(), update_.decay.begin(),
                  update_.decay.begin(), std::ranges::max);
+  update_.usual_squares += offer.usual_squares();
+  update_.inherited_squares += offer.inherited_squares();
   steps_.at(rank.rank) = offer.steps();
   names_.insert(UpdateName::In(offer));
   if (offer.has_loss() && std::abs(offer.loss()) <= kLargestLoss) {

@@ -16,7 +16,6 @@ namespace headwater::regional {
 namespace {
 
 constexpr const char* kReplaced = "the region's model was replaced";
-constexpr const char* kFollowsRefused = "it was trained on top of an update that was refused";
 constexpr double kLongRounds = 16;
 // A quick site among slow ones makes a long update in a round or two, with no outage.
 constexpr double kLeastRoundsAway = 8;

@@ -21,11 +21,20 @@ constexpr double kTimesUsual = 100;
 constexpr double kTimesWeights = 1000;
 // For all of the values that an update writes to buffers.
 constexpr double kLargestBuffers = 1e14;
-constexpr std::size_t kHistory = 32;
 
 // Sites that made more steps have larger updates.
 double PerStep(const UpdateSize& update) {
   return update.parameters / static_cast<double>(std::max<std::uint64_t>(1, update.steps));
+}
+
+// An update holds what the codes of a lost one left out, so it is judged by the larger of the two.
+double Largest(const UpdateSize& update) { return std::max(PerStep(update), update.inherited); }
+
+std::string Huge(const UpdateSize& update) {
+  const bool is_own = PerStep(update) >= update.inherited;
+  return fmt::format("{}: {:.3g} a step",
+                     is_own ? kIsHuge : "it was trained on top of a lost update that was huge",
+                     Largest(update));
 }
 
 // A counter, as of tokens or nanoseconds, may have any value of its type.
@@ -48,8 +57,12 @@ UpdateSize SizeOf(const SiteUpdate& update) {
     return count == 0 ? 0 : std::sqrt(squares / static_cast<double>(count));
   };
   const Layout& layout = *update.layout;
-  return {update.squares.finite, root_mean(update.squares.parameters, layout.parameter_values()),
-          BeyondCounters(std::sqrt(update.squares.buffers), layout), update.steps};
+  return {update.squares.finite,
+          root_mean(update.squares.parameters, layout.parameter_values()),
+          BeyondCounters(std::sqrt(update.squares.buffers), layout),
+          update.steps,
+          root_mean(update.usual_squares, layout.parameter_values()),
+          root_mean(update.inherited_squares, layout.parameter_values())};
 }
 
 std::string ScreenWeights(const UpdateSize& weights) {
@@ -60,6 +73,7 @@ std::string ScreenWeights(const UpdateSize& weights) {
 }
 
 std::vector<std::string> Screen::Judge(std::span<const UpdateSize> updates) {
+  if (history_.empty()) Recall(updates);
   std::vector<std::string> refusals;
   std::vector<double> peers;
   for (const UpdateSize& update : updates) {
@@ -70,29 +84,37 @@ std::vector<std::string> Screen::Judge(std::span<const UpdateSize> updates) {
   std::vector<double> passed;
   for (std::size_t index = 0; index < updates.size(); ++index) {
     if (!refusals[index].empty()) continue;
-    const double size = PerStep(updates[index]);
+    const double size = Largest(updates[index]);
     // A refusal is for ever, as refused work never becomes the usual. So it is only for steps that
     // no schedule has: those larger than the weights. Smaller ones are left to the SizeLimit.
     if (usual > 0 && size > std::max({kTimesUsual * usual, weights_, kLeastWeights})) {
-      refusals[index] = fmt::format(
-          "{}: {:.3g} a step, {:.3g} times what is usual in the region; check the learning rate",
-          kIsHuge, size, size / usual);
+      refusals[index] =
+          fmt::format("{}, {:.3g} times what is usual in the region; check the learning rate",
+                      Huge(updates[index]), size / usual);
     } else {
-      passed.push_back(size);
+      passed.push_back(PerStep(updates[index]));
     }
   }
   if (!passed.empty()) history_.push_back(LowerMedian(std::move(passed)));
-  if (history_.size() > kHistory) history_.pop_front();
+  if (history_.size() > kUsualRounds) history_.pop_front();
   return refusals;
+}
+
+void Screen::Recall(std::span<const UpdateSize> updates) {
+  std::vector<double> pasts;
+  for (const UpdateSize& update : updates) {
+    if (update.usual > 0) pasts.push_back(update.usual);
+  }
+  if (!pasts.empty()) history_.push_back(LowerMedian(std::move(pasts)));
 }
 
 std::string Screen::CheckAlone(const UpdateSize& update) const {
   if (!update.finite) return std::string(kIsNotFinite);
+  if (std::isinf(update.inherited)) return kFollowsRefused;
   // The second bound keeps the regional model finite, however long no delta is sealed.
-  if (PerStep(update) > kTimesWeights * std::max(1.0, weights_) ||
+  if (Largest(update) > kTimesWeights * std::max(1.0, weights_) ||
       update.parameters > kLargestWeight) {
-    return fmt::format("{}: {:.3g} a step, beside weights of {:.3g}", kIsHuge, PerStep(update),
-                       weights_);
+    return fmt::format("{}, beside weights of {:.3g}", Huge(update), weights_);
   }
   if (update.buffers > kLargestBuffers) {
     return fmt::format("{}: it sets buffers to values of {:.3g}", kIsHuge, update.buffers);

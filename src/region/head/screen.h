@@ -11,12 +11,17 @@
 
 namespace headwater::regional {
 
+inline constexpr const char* kFollowsRefused =
+    "it was trained on top of an update that was refused";
+
 // Sizes are root mean squares.
 struct UpdateSize {
   bool finite = true;
   double parameters = 0;
   double buffers = 0;  // But this is the length of all its writes.
   std::uint64_t steps = 1;
+  double usual = 0;  // These two are as in proto::Offer, and of one step.
+  double inherited = 0;
 };
 
 UpdateSize SizeOf(const SiteUpdate& update);
@@ -34,6 +39,7 @@ class Screen {
   std::vector<std::string> Judge(std::span<const UpdateSize> updates);
 
  private:
+  void Recall(std::span<const UpdateSize> updates);
   [[nodiscard]] std::string CheckAlone(const UpdateSize& update) const;
   [[nodiscard]] double Usual(std::vector<double> peers) const;
 

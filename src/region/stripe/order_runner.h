@@ -38,6 +38,7 @@ class OrderRunner final : public RegionalStripe {
   void Edit(std::span<const Tile> tiles, const Change& change) override {
     model_.Edit(tiles, change);
   }
+  void Settle(std::uint64_t sequence, double kept) override { model_.Settle(sequence, kept); }
   void SetGain(float gain) override { model_.SetGain(gain); }
 
  private:

@@ -45,12 +45,7 @@ std::vector<Blob> SharedVectors::TakeRest(const SealOrder& order) {
     State& state = states_[TileAt(tile.values.first)];
     const std::scoped_lock lock(state.mutex);
     const TileScratch rest(tile.values.count);
-    if (state.sealed_sequence == order.sequence &&
-        state.worked_sequence + kRunsInRest > order.sequence + 1) {
-      for (Bytes* run : {&state.rest, &state.unfed}) {
-        if (!run->empty()) AddDecoded(std::exchange(*run, {}), 1, *rest);
-      }
-    }
+    if (state.sealed_sequence == order.sequence) state.MoveRestTo(*rest, order.sequence);
     shards[tile.shard][tile.index] = EncodeTensors(WanCodec(layout_, tile.shard, order.codec),
                                                    *rest, {layout_.seams(), tile.values.first});
   });
@@ -58,6 +53,18 @@ std::vector<Blob> SharedVectors::TakeRest(const SealOrder& order) {
   pieces.reserve(shards.size());
   for (const std::vector<Bytes>& tiles : shards) pieces.push_back(MakeBlob(JoinTiles(tiles)));
   return pieces;
+}
+
+void SharedVectors::State::MoveRestTo(std::span<float> values, std::uint64_t last_sequence) {
+  const Bytes run = std::exchange(rest, {});
+  if (!run.empty() && worked_sequence + kRunsInRest > last_sequence + 1) AddDecoded(run, 1, values);
+}
+
+void SharedVectors::Settle(std::uint64_t sequence, double kept) {
+  for (State& state : states_) {
+    const std::shared_lock no_seal(state.mutex);  // A fold may go on.
+    state.feedback.Settle(sequence, kept);
+  }
 }
 
 void SharedVectors::Edit(std::span<const Tile> tiles, const RegionalStripe::Change& change) {
@@ -114,19 +121,20 @@ void SharedVectors::SealIfDue(std::size_t index, const SealOrder& order) {
   if (layout_.holds_buffers(tile.shard)) {
     state.piece = Encode(kLossless, values);
   } else {
-    SealParameters(order.codec, values, {layout_.seams(), tile.values.first}, state);
+    SealParameters(order, values, {layout_.seams(), tile.values.first}, state);
     if (state.squares != 0) state.worked_sequence = order.sequence;
   }
   state.sealed_sequence = order.sequence;
 }
 
-void SharedVectors::SealParameters(Codec codec, std::span<float> work, Seams seams, State& state) {
+void SharedVectors::SealParameters(const SealOrder& order, std::span<float> work, Seams seams,
+                                   State& state) {
   state.squares = SumOfSquares(work);
   const TileScratch rest(work.size());
-  if (!state.rest.empty()) AddDecoded(std::exchange(state.rest, {}), 1, *rest);
-  state.piece = EncodeWithFeedback(codec, work, *rest, seams, &state.unfed);
-  if (codec.bits != kLossless.bits) {
-    state.rest = Encode({kAsideBits}, *rest);
+  state.MoveRestTo(*rest, state.sealed_sequence);
+  state.piece = state.feedback.Encode(order.codec, work, *rest, seams, order.sequence);
+  if (order.codec.bits != kLossless.bits) {
+    state.rest = EncodeTensors({kAsideBits}, *rest, seams);
     state.change = EncodeTensors({kAsideBits}, work, seams);
   }
   std::ranges::fill(work, 0.0F);

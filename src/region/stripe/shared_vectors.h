@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/floats.h"
+#include "numeric/feedback.h"
 #include "region/regional_tier.h"
 
 namespace headwater::regional {
@@ -18,7 +19,7 @@ namespace headwater::regional {
 // The bits a value of what a seal keeps for the hub itself. No version holds those roundings.
 inline constexpr double kAsideBits = 8;
 
-// One thread at a time may call Seal and Edit, and another, or its helpers, the rest.
+// One thread at a time may call Seal, Settle and Edit, and another, or its helpers, the rest.
 class SharedVectors {
  public:
   using Locks = std::vector<std::shared_lock<std::shared_mutex>>;
@@ -29,6 +30,7 @@ class SharedVectors {
   // As in RegionalStripe.
   SealedDelta Seal(const SealOrder& order);
   std::vector<Blob> TakeRest(const SealOrder& order);
+  void Settle(std::uint64_t sequence, double kept);
   void Edit(std::span<const Tile> tiles, const RegionalStripe::Change& change);
 
   // What is added from now on comes after this delta, whether or not Seal has been called for it.
@@ -51,15 +53,19 @@ class SharedVectors {
     Bytes change;  // As in SealedDelta. Empty if it is the piece.
     // The noise of the last piece, negated, which the next one cancels. It holds no work.
     Bytes rest;
-    Bytes unfed;                        // As in EncodeWithFeedback.
+    Feedback feedback;
     std::uint64_t worked_sequence = 0;  // Of the last delta with work in this tile.
     double squares = 0;
+
+    // Other regions undo old noise themselves, so that is dropped.
+    void MoveRestTo(std::span<float> values, std::uint64_t last_sequence);
   };
 
   [[nodiscard]] std::size_t TileAt(std::uint64_t value) const;
   [[nodiscard]] SealOrder order();
   void SealIfDue(std::size_t index, const SealOrder& order);
-  static void SealParameters(Codec codec, std::span<float> work, Seams seams, State& state);
+  static void SealParameters(const SealOrder& order, std::span<float> work, Seams seams,
+                             State& state);
 
   const Layout layout_;
   const std::vector<Tile> tiles_;

@@ -37,6 +37,9 @@ class StripeModel {
   void SetGain(float gain) { gain_ = gain; }
   // These require vectors, unless the work brings a layout or is NOTHING.
   SealedDelta Seal(const SealOrder& order);
+  void Settle(std::uint64_t sequence, double kept) {
+    vectors_.value().shared().Settle(sequence, kept);
+  }
   std::vector<Blob> TakeRest(const SealOrder& order) {
     return vectors_.value().shared().TakeRest(order);
   }
