@@ -15,4 +15,7 @@
 
 **Test.** `test_a_loaders_workers_outlive_a_signal_to_the_whole_job`, with forked and spawned workers. Its first draft failed with the fix, because the loop sent the signal itself.
 
-**Cost.** If the loop dies of the signal, its workers end up to 5 s later, when torch's watchdog sees that. Workers that started before `join` are not covered.
+**What a test of the fix found.** We had trusted torch's watchdog to end the workers of a loop that dies of the signal. But a worker with a pipe full of text then waits for ever, and was now deaf to SIGTERM.
+A thread in each worker now ends it with the loop: `test_the_workers_end_with_a_loop_that_dies_of_the_signal`. The first fix also missed torchdata, which has a loop of its own for workers.
+
+**Cost.** One idle thread in each worker. Workers that started before `join`, and spawned workers of torchdata, are not covered.

@@ -64,6 +64,12 @@ def _begin_apart(ours: Fingerprint, theirs: Fingerprint) -> bool:
     return not _agree(ours, theirs, max(NARROW_TYPES))
 
 
+def _follows_length(table: ModelTensor) -> bool:
+    """transformers rewrites such a table in long passes, and keeps `original_inv_freq` as built."""
+    kinds = str(getattr(table.owner, "rope_type", ""))  # It may have one for each kind of layer.
+    return ("dynamic" in kinds or "longrope" in kinds) and "original" not in table.attribute
+
+
 def _declared_piece(tensor: ModelTensor) -> Piece | range | None:
     """None for the whole, even if it has a place for the sake of its name."""
     if tensor.is_emptied:
@@ -116,14 +122,18 @@ def _agree(ours: Fingerprint, theirs: Fingerprint, tolerance: float = TOLERANCE)
     return all(abs(left - right) <= limit for left, right in pairs)
 
 
-def _type_to_compare(own: torch.dtype, runs: Fingerprint | None) -> torch.dtype:
-    """fp32 values round to the very ones that the run has in 16 bits, and so need no allowance."""
-    return NARROW_TYPES.get(runs[0], own) if runs and own == torch.float32 else own
+def _type_to_compare(own: torch.Tensor, runs: Fingerprint | None) -> torch.dtype:
+    """fp32 values round to the very ones that the run has in 16 bits, and so need no allowance.
+    That doesn't hold for values that were cast up from the other type of 16 bits."""
+    if not runs or runs[0] not in NARROW_TYPES or own.dtype != torch.float32:
+        return own.dtype
+    types = NARROW_TYPES[runs[0]], *NARROW_TYPES.values()
+    return next((each for each in types if (own.to(each) == own).all()), types[0])
 
 
 def has_fingerprint(whole: torch.Tensor, part: Part, runs: Fingerprint) -> bool:
     values = _values_of(part, whole)
-    return _agree(fingerprint(values.to(_type_to_compare(values.dtype, runs))), runs)
+    return _agree(fingerprint(values.to(_type_to_compare(values, runs))), runs)
 
 
 class Constants:
@@ -164,8 +174,11 @@ class Constants:
                     f"{name!r} is only in {'the run' if name in runs else 'this site'}'s model; "
                     f"build the same model everywhere, or pass local=[{name!r}]"
                 )
+        following = {x.name for x in self._inventory.having(Role.UNSAVED) if _follows_length(x)}
         apart, others = [], []
         for key, name in unsaved.items():
+            if name in following:
+                continue
             ours, theirs = self.own[key], runs.get(key, [])
             if _begin_apart(ours[NUMBERS:], theirs[NUMBERS:]):
                 apart.append(name)
@@ -227,7 +240,7 @@ class Constants:
         """Of each of its parts. `as_run` rounds it first, if the run has it in fewer bits."""
         value = tensor.value
         whole = value.full_tensor() if isinstance(value, DTensor) else value
-        dtype = _type_to_compare(whole.dtype, self._runs.get(tensor.run_name) if as_run else None)
+        dtype = _type_to_compare(whole, self._runs.get(tensor.run_name) if as_run else None)
         if (key := (tensor.name, dtype, _checksum(whole))) not in self._taken:
             is_table = tensor.role is Role.UNSAVED and _declared_piece(tensor) is None
             beginning = _beginning_of(whole) if is_table else []

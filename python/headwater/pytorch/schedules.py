@@ -74,10 +74,22 @@ class Schedulers:
     def start_again(self) -> None:
         self._run_went_back = False
         self._undo_step = math.inf
-        self._began_from_initial = not self._go_to_start()
+        if self._can_start_again():
+            self._began_from_initial = not self._go_to_start()
+        elif self.step:
+            raise HeadwaterError(
+                "this scheduler keeps a count of its own beside last_epoch, so it can't go back, "
+                "as a rewind or a new phase needs. Make a new scheduler, and load no state into it"
+            )
+        else:
+            for each, _ in self._each:
+                pairs = zip(_groups_of([each]), getattr(each, "_last_lr", ()), strict=False)
+                _restore([(group, {"lr": rate}) for group, rate in pairs])
 
     def resume(self, step: int) -> None:
         """For loaded schedulers that are to go to `step`. The loop's own cut of a rate stays."""
+        if not self._can_start_again():
+            return
         rates = _rates_of(self._all_parts())
         lacks_optimizer = _are_close(rates, self._rates_at(0))
         if lacks_optimizer or (self.step > step and _are_close(rates, self._rates_at(self.step))):
@@ -94,8 +106,20 @@ class Schedulers:
 
     def start_beside(self, other: "Schedulers") -> None:
         """Both set one optimizer's rates, and `other` may have wiped out our step 0."""
-        for scheduler, _ in self._each if other._began_from_initial or self.step else ():
-            _restart(scheduler)
+        if (other._began_from_initial or self.step) and self._can_start_again():
+            for scheduler, _ in self._each:
+                _restart(scheduler)
+
+    def _can_start_again(self) -> bool:
+        """A count that a start doesn't reset shows by differing after a second start."""
+        (own, groups), numbers = self._state(), []
+        for _ in range(2):
+            with _quietly():
+                self._go_to_start()
+            values = (x for place, _ in own for key, x in place.items() if key != "_step_count")
+            numbers.append([each for each in values if isinstance(each, int | float)])
+        _restore(own + groups)
+        return numbers[0] == numbers[1]
 
     def _go_to_start(self) -> bool:
         """Returns whether the note had the rates."""

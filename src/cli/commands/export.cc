@@ -68,7 +68,8 @@ void WarnOfLeftOut(std::set<std::string> first, const Naming& naming, const Mode
   if (first.empty()) return;
   fmt::print(stderr,
              "warning: the first weights have {:?}, but the run doesn't ({} in all). If the model "
-             "of {} needs them, load the export with strict=False into the first model\n",
+             "of {} needs them, export to a single file, which has the sites' names, and load that "
+             "with strict=False into a site's model\n",
              *first.begin(), first.size(), kConfigFile);
 }
 

@@ -44,7 +44,9 @@ Result<std::vector<Slot>> SlotsOf(const Model& model, const ExportOptions& optio
     for (const std::string& own : names) {
       const std::string name = options.naming.InFile(own);
       if (!taken.insert(name).second) {
-        return Invalid(fmt::format("the name {:?} would be in the file twice", name));
+        return Invalid(fmt::format(
+            "the name {:?} would be in the file twice{}", name,
+            name == own ? "" : "; export to a single file, which has the sites' names"));
       }
       slots.emplace_back(slot).name = name;
     }

@@ -10,6 +10,8 @@ from known_bug import known_bug
 from local_run import LocalRun
 from loops import RATE, Climber, assert_climbed, first_weights, make_model
 from torch import nn
+from transformers import LlamaConfig
+from transformers.models.llama.modeling_llama import LlamaRotaryEmbedding
 
 
 def base_of(seed):
@@ -79,6 +81,25 @@ def test_another_rope_is_refused_but_not_another_context_or_type(run, form):
         Climber(run, same).climb(2)
 
 
+def test_a_rope_that_follows_each_passs_length_is_compared_as_it_was_built(run):
+    def with_dynamic_rope(base, length):
+        rope = {"rope_type": "dynamic", "factor": 4.0, "rope_theta": base}
+        table = LlamaRotaryEmbedding(LlamaConfig(max_position_embeddings=8, rope_parameters=rope))
+        table(torch.zeros(1), torch.arange(length)[None])
+        (model := make_model()).add_module("rope", table)
+        return model
+
+    Climber(run, with_dynamic_rope(1e4, 4)).finish()
+    Climber(run, with_dynamic_rope(1e4, 64)).climb(2)
+    with pytest.raises(headwater.RefusedError, match="original_inv_freq' has other values"):
+        Climber(run, with_dynamic_rope(5e5, 4))
+
+
+def test_a_frozen_tensor_may_have_been_cast_up_from_the_other_narrow_type(run):
+    adapter(run, base_of(0).bfloat16()).finish()
+    adapter(run, base_of(0).half().float()).climb(2)
+
+
 def test_a_table_that_is_no_buffer_is_compared_too(run):
     """Megatron-Core keeps RoPE's so."""
     first, other = make_model(), make_model()
@@ -90,7 +111,7 @@ def test_a_table_that_is_no_buffer_is_compared_too(run):
             Climber(run, other)
 
 
-@pytest.mark.parametrize(("runs", "own"), permutations(PARAMETER_TYPES, 2), ids=str)
+@pytest.mark.parametrize(("runs", "own"), [*permutations(PARAMETER_TYPES, 2)], ids=str)
 def test_a_small_change_to_a_frozen_tensor_shows_whatever_type_the_run_has(run, runs, own):
     base = base_of(0).bfloat16()
     adapter(run, base.to(runs)).finish()

@@ -149,7 +149,9 @@ def test_a_first_site_drops_no_tensor_of_the_first_weights_unnoticed(tmp_path):
         with pytest.raises(headwater.RefusedError, match=r'ties "lm_head\.weight"'):
             join(run, llama(tie_word_embeddings=True))
         join(run, llama(num_hidden_layers=1)).site.leave()
-        assert '"model.layers.1.' in call("export", run.folder, f"{tmp_path}/out/").stderr
+        warning = call("export", run.folder, f"{tmp_path}/out/").stderr
+        assert '"model.layers.1.' in warning
+        assert "export to a single file" in warning  # A folder's names may not be the model's.
 
 
 def test_an_export_to_one_file_starts_a_run_that_freezes_other_tensors(run, tmp_path):

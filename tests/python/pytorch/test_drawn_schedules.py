@@ -149,6 +149,29 @@ def test_a_phase_that_builds_on_the_last_ones_rate_does_so_after_a_restart_too(k
         job.optimizer.load_state_dict(optimizer)
 
 
+class Counting(kinds.LRScheduler):
+    done = -1
+
+    def step(self):
+        self.done += 1
+        super().step()
+
+    def get_lr(self):
+        return [rate * min(1, (STEPS - self.done) / 20) for rate in self.base_lrs]
+
+
+def test_a_scheduler_with_a_count_of_its_own_restarts_rightly_and_refuses_a_rewind(monkeypatch):
+    monkeypatch.setitem(KINDS, "counting", lambda optimizer: [Counting(optimizer)])
+    alone, job, dice = Job().schedule("counting"), Job().schedule("counting"), random.Random(1)
+    for step in range(STEPS):
+        job.catch_up(step)
+        assert job.step() == pytest.approx(alone.step()), step
+        if step < 30:
+            job = restarted("counting", job.save(), dice)
+    with pytest.raises(headwater.HeadwaterError, match="count of its own"):
+        job.catch_up(10, rewinds=1)
+
+
 def test_the_loops_own_cut_outlasts_a_restart():
     job = Job().schedule("stairs")
     for step in range(20):
