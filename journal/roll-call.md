@@ -14,9 +14,9 @@ Three bugs had one cause: hubs took silence for proof that nobody holds more tha
 |---|---|
 | A longer wait | The formatted hubs still have the disks and messages of a new run |
 | Wait for all regions but one, or for the file's voters | `SKIP_ONE` and `WORD_OF_VOTERS` fail in `spec/beginning.pml` |
-| Let a formatted head speak for its silent spares | It would have kept every script that starts its spares late. But spares that had become the heads then return with the first history. `WORD_OF_HEADS` fails |
 | Take `format --again` as the word that all copies are gone | An operator who is refused a second `format` reaches for just that option |
-| **Wait for every machine of every region** | It holds in 12,260 states |
+| Wait for every machine of every region | It holds in 12,260 states, and was the rule in dec9fbf5. But a late spare is ordinary use: seven independent tests that begin with one down no longer started their runs |
+| **The same, but a formatted head leaves out its spares that are down** | `begin` stays strict. It leaves [one case open](bugs/begin-overwrites-the-last-copy.md), which is the model's `WORD_OF_HEADS` |
 
 Our first draft kept answers from one round to the next, as the old roll call did. A copy can then move from a hub that hasn't answered to one that has (`ANY_PROCESS`). So a start takes two rounds.
 
@@ -40,7 +40,7 @@ Three things followed from waiting without a limit.
 
 | Case | Waits for | The way out, which `status` names |
 |---|---|---|
-| A first start while any listed machine is down | That machine | Start it, or take it out of the cluster file |
+| A first start while any head or worker is down, or any spare of a head that wasn't formatted | That machine | Start it, or take it out of the cluster file |
 | A first start while a worker or spare has a part of a run | That machine | Move its data folder away |
 | So many voters reboot or lose disks that the others can't recover them alone, while any region is down | That region | Start it, remove it, or vouch for the rebooted disks |
 | The same, while a region's new head has yet to recover, and can't hear one of its machines | That machine | Start it, or vouch |

@@ -26,7 +26,8 @@ byte bare = 1;      /* It has answered in this round that it holds nothing. */
 #ifdef WORD_OF_HEADS
 #define HOLDS(j) HAS(heads, j)
 #else
-/* Rule: a head answers for all of its region's machines, and only once it has heard them. */
+/* Rule: a head answers for all of its region's machines, and only once it has heard them. A
+   formatted head breaks this rule for a spare that is down, which is a known issue. */
 #define HOLDS(j) HAS(heads | spares, j)
 #endif
 

@@ -10,6 +10,11 @@
 **Fix.** Each machine looks through its stores and copies, and tells its head. A head's answer names its silent machines, and those that have a part of a run. [Either stops a first start](../roll-call.md), and `begin` and `status` name the machine.
 Our first plan was to list the payloads as `verify` does, but that reads every byte. The search reads labels, and ends at its first find.
 
-**Tests.** `test_no_run_begins_over_the_copy_of_a_spare_or_a_worker`, `Beginning.FormattedVotersWaitThroughRebootsUntilASpareIsHeardAndEmpty` and `spec.fails_with_WORD_OF_HEADS`.
+**Tests.** `test_no_run_begins_over_the_copy_of_a_spare_or_a_worker`, `Beginning.FormattedVotersWaitThroughRebootsUntilAMachineIsHeardAndEmpty` and `spec.fails_with_WORD_OF_HEADS`.
 
-**Cost.** A new run waits for its spares. The copy still doesn't revive the run: it may trail, so its model goes into a new one.
+**Cost.** `begin` waits for the spares. The copy still doesn't revive the run: it may trail, so its model goes into a new one.
+
+**What is left.** A formatted head doesn't wait for a spare that is down, since a spare that holds the run and one that isn't set up yet are equally silent.
+So a keeper no longer replaces a copy of another history. Each copy is marked with its ledger's origin, and one that doesn't match the head's is renamed and logged.
+That doesn't cover the store of a spare that had taken a stripe over, which is refused only after `format --again` or a new `init`.
+`test_a_spare_that_was_down_during_a_mistaken_format_keeps_its_copies` checks the copies, and is expected to fail for the second history.

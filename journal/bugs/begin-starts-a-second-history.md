@@ -36,6 +36,6 @@ A trace of three failures showed the same state each time. The holder had just s
 A hub with an earlier epoch answered "the run is new" before it looked at its roll call, so that a `begin` that was cut short could be repeated. That answer also ended the new disk's doubt about who is revoked.
 Now only a hub that already votes skips the roll call, and a hub keeps calling the roll until it has an entry. The test then passed 140 of 140 runs.
 
-**A third fix** gave up starting with a majority. A formatted replica now [waits for every machine, with no limit](../roll-call.md), so the case that was left is closed. The cost is that a new run can't begin while any listed machine is down.
+**A third fix** gave up starting with a majority. A formatted replica now [waits for every hub, with no limit](../roll-call.md). That leaves only [a run that spares alone hold](begin-overwrites-the-last-copy.md). The cost is that a new run can't begin while any hub is down.
 
 **Tests.** `tests/cli/test_begin.py`, those of `Beginning`, and `spec/beginning.pml`. `test_a_formatted_majority_that_hears_no_other_hub_begins_no_second_history` was expected to fail until the third fix.

@@ -226,10 +226,9 @@ Status Recovery::CheckRunIsNew() const {
   if (silent.empty()) return {};
   return Error{
       ErrorCode::kUnavailable,
-      fmt::format(
-          "the first start needs to hear from {}, since any machine may hold the run. "
-          "Start every machine, spares too, or take the missing ones out of the cluster file",
-          Listed(silent))};
+      fmt::format("the first start needs to hear from {}, since any machine may hold the run. "
+                  "Start those, or take them out of the cluster file",
+                  Listed(silent))};
 }
 
 // An announcement ends the vote of another machine, which may yet return with a current disk. So it

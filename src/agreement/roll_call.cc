@@ -19,13 +19,17 @@ std::vector<std::string> RollCall::Silent(Question question) const {
   const AgreementHost& host = acceptor_.host();
   const bool is_new = question == Question::kIsRunNew;
   std::vector<std::string> names;
+  // A formatted head doesn't wait for its spares, which are often set up later.
+  const auto add = [&](RegionId region, const proto::Machines& machines, bool blank) {
+    if (is_new || blank) AddNames(region, machines.silent(), names);
+    if (blank) AddNames(region, machines.spares_down(), names);
+  };
   for (RegionId region = 0; region < acceptor_.regions(); ++region) {
     if (region == acceptor_.self()) {
-      if (is_new) AddNames(region, host.Machines().silent(), names);
+      if (is_new) add(region, host.Machines(), acceptor_.record().blank());
     } else if (Heard(region)) {
       const Message::Testimony& testimony = answers_.at(region).testimony;
-      if (is_new || testimony.disk() == Message::Testimony::BLANK)
-        AddNames(region, testimony.machines().silent(), names);
+      add(region, testimony.machines(), testimony.disk() == Message::Testimony::BLANK);
     } else if (!host.Removed(region) || (is_new && acceptor_.quorum().VoterIdOf(region))) {
       names.push_back(host.RegionName(region));
     }

@@ -324,6 +324,7 @@ class Machine final : public Hub {
     proto::MachineFiles files = FilesOf(*config, options_.live->refused(), options_.tls.health());
     files.set_disk_failure(DiskFailure());
     run_finder_.Describe(files);
+    if (host_ != nullptr) files.set_origin(host_->origin());
     const Rates rates = monitor_->rates();
     files.set_out_mbit_s(static_cast<float>(rates.out_mbit_s));
     files.set_in_mbit_s(static_cast<float>(rates.in_mbit_s));

@@ -212,6 +212,12 @@ std::optional<CopyNews> StripeHost::News(StripeId stripe, LedgerIndex first_entr
   return CopyNews{list->value(), *std::move(manifests)};
 }
 
+std::uint64_t StripeHost::origin() const {
+  if (head_view_ == nullptr) return 0;
+  const Result<std::uint64_t> origin = head_view_->Origin();
+  return origin.ok() ? *origin : 0;
+}
+
 void StripeHost::Stop() {
   if (store_) store_->journal().StopRetrying();
   control_.stop();

@@ -47,6 +47,8 @@ class StripeHost : private Jobs, private StripeView {
 
   // As NewsSource. It waits for the control thread, unless that has stalled.
   std::optional<CopyNews> News(StripeId stripe, LedgerIndex first_entry);
+  // Of the ledger. Zero at a worker, and while there is none.
+  [[nodiscard]] std::uint64_t origin() const;
 
  protected:
   // `head` is null at a worker.

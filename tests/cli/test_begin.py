@@ -5,6 +5,7 @@ import shutil
 import pytest
 from command import REGIONS, eventually, objects, output, refusal
 from hubs import Hubs
+from known_bug import known_bug
 
 
 def empty(hubs, *regions):
@@ -144,10 +145,13 @@ def test_no_run_begins_over_the_copy_of_a_spare_or_a_worker(tmp_path, stripes, f
         if formats:
             shutil.rmtree(hubs.home("north") / "formatted")
             output("format", hubs.home("north"), "--region=north")
+            hubs.serve("north", 1)
+            eventually(lambda: hubs.status("north").get("machine") == 1)
         hubs.serve("north")
-        if hubs.spares:
-            is_refused("needs to hear from machine 1 of north")
-        hubs.serve("north", 1)
+        if not formats:
+            if hubs.spares:
+                is_refused("needs to hear from machine 1 of north")
+            hubs.serve("north", 1)
         is_refused("is left on machine 1 of north")
         waits_for(hubs, "north", "is left on machine 1 of north")
 
@@ -160,3 +164,31 @@ def test_no_run_begins_over_the_copy_of_a_spare_or_a_worker(tmp_path, stripes, f
             output("begin", hubs.folder, "--timeout-s=100")
         hubs.site("lima", "north")
         hubs.advance("north")
+
+
+def test_a_spare_that_was_down_during_a_mistaken_format_keeps_its_copies(tmp_path):
+    with Hubs(tmp_path, "beat = 0.3", stripes=2, spares=1, regions=["north"]) as hubs:
+        data = hubs.home("north") / "data"
+        hubs.begin("north")
+        hubs.serve("north", 2)
+        for stripe in (0, 1):
+            hubs.logs("north@2", f"its copy of stripe {stripe} is warm")
+        hubs.kill(*hubs.processes)
+        before = {file.name for file in data.glob("north@2/copy-*/payloads/*.sealed")}
+        shutil.rmtree(hubs.home("north") / "formatted")
+        for stripe, machine in enumerate(hubs.machines("north")):
+            shutil.rmtree(data / machine)
+            output("format", hubs.home("north"), "--region=north", "--stripe", stripe)
+        hubs.serve_all()
+        hubs.site("lima", "north")
+        hubs.advance("north")
+
+        (tmp_path / "north@2.log").unlink()
+        hubs.serve("north", 2)
+        for stripe in (0, 1):
+            hubs.logs("north@2", f"its copy of stripe {stripe} is warm")
+            assert f"its copy of stripe {stripe} is of another history" in hubs.log("north@2")
+        kept = {file.name for file in data.glob("north@2/other-run-*/payloads/*.sealed")}
+        assert kept == before != set()
+        with known_bug("formatted heads can't tell a spare that holds the run from a late one"):
+            assert hubs.status("north")["ledger_size"] == 0

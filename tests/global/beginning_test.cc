@@ -183,7 +183,7 @@ TEST(Beginning, TheWordNeedsEveryMachineButThoseOfARemovedRegion) {
   ExpectAllToWork(cluster, 3);
 }
 
-TEST(Beginning, FormattedVotersWaitThroughRebootsUntilASpareIsHeardAndEmpty) {
+TEST(Beginning, FormattedVotersWaitThroughRebootsUntilAMachineIsHeardAndEmpty) {
   for (const RegionId replicas : {1, 2, 3, 5}) {
     ScriptedCluster cluster(replicas, replicas);
     proto::Machines& machines = cluster.hub(replicas - 1).machines;
@@ -205,6 +205,16 @@ TEST(Beginning, FormattedVotersWaitThroughRebootsUntilASpareIsHeardAndEmpty) {
     machines.Clear();
     ExpectAllToWork(cluster, replicas);
   }
+}
+
+TEST(Beginning, OnlyAFormattedHeadBeginsWithoutItsSpare) {
+  ScriptedCluster cluster(3, 3);
+  cluster.hub(2).machines.add_spares_down(1);
+  StartEmpty(cluster, 3);
+  for (const RegionId region : {0, 1, 2})
+    EXPECT_THAT(cluster[region].BeginRun().error().message, HasSubstr("machine 1 of region 2"));
+  cluster.Boot();
+  ExpectAllToWork(cluster, 3);
 }
 
 TEST(Beginning, NoVoterIsLeftCallingTheRollOfARunThatHasBegun) {

@@ -4,7 +4,6 @@ import json
 import shutil
 import signal
 import subprocess
-import tempfile
 import tomllib
 from itertools import product
 from pathlib import Path
@@ -23,7 +22,6 @@ class Hubs:
     ):
         self.root, self.stripes, self.spares, self.regions = root, stripes, spares, regions
         self.processes = {}
-        self.begun = False
         # With room for a region that is added.
         self.port = reserve_ports(3 * (stripes + spares) * (len(regions) + 1))[0]
         shape = (f"--base-port={self.port}", f"--stripes={stripes}", f"--spares={spares}")
@@ -101,28 +99,20 @@ class Hubs:
         for region in regions or self.regions:
             for stripe in range(self.stripes):
                 self.serve(region, stripe)
-        if self.spares and not regions and not self.begun:
-            self.call_roll()
 
     def call_roll(self):
-        """A first start needs every machine. Those that are down run just for that, and spares do
-        so on disks of their own."""
-        self.begun = True
+        """A first start needs every hub. The machines that are down run just for that."""
         up = {name for name, process in self.processes.items() if process.poll() is None}
-        with tempfile.TemporaryDirectory() as scratch:
-            names = []
-            for region, number in product(self.regions, range(self.stripes + self.spares)):
-                if (name := self.machine(region, number)) in up:
-                    continue
-                folders = ("--runtime", self.root / f"{name}.run")
-                if number >= self.stripes:
-                    folders = ("--data", f"{scratch}/{name}", "--runtime", f"{scratch}/{name}.run")
+        names = []
+        for region, stripe in product(self.regions, range(self.stripes)):
+            if (name := self.machine(region, stripe)) not in up:
                 names.append(f"roll-{name}")
-                self.start(names[-1], *self.serve_command(region, number), *folders)
-            eventually(lambda: all(self.status(each).get("leader") for each in self.regions))
-            self.kill(*names)
-            for name in names:
-                del self.processes[name]
+                runtime = ("--runtime", self.root / f"{name}.run")
+                self.start(names[-1], *self.serve_command(region, stripe), *runtime)
+        eventually(lambda: all(self.status(region).get("leader") for region in self.regions))
+        self.kill(*names)
+        for name in names:
+            del self.processes[name]
 
     def site_addresses(self, region):
         regions = tomllib.loads((self.folder / "cluster.toml").read_text())["region"]

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/digest.h"
 #include "base/try.h"
 #include "hub/copies/loan.h"
 #include "hub/copies/stripe_copy.h"
@@ -10,6 +11,12 @@ namespace headwater {
 namespace {
 
 constexpr Duration kPoll = std::chrono::milliseconds(100);
+// In a copy's folder. Only the copy of stripe 0 has a ledger to tell its history by.
+constexpr std::string_view kHistoryPrefix = "history-";
+
+std::string MarkOf(std::uint64_t origin) {
+  return fmt::format("{}{:016x}", kHistoryPrefix, origin);
+}
 
 std::uint64_t FreeBytes(const Path& folder) {
   std::error_code failed;
@@ -26,7 +33,10 @@ std::uint64_t FreeBytes(const Path& folder) {
 class Keeper::Follower {
  public:
   Follower(Keeper& keeper, StripeId stripe)
-      : keeper_(keeper), stripe_(stripe), thread_([this](const std::stop_token& stop) {
+      : keeper_(keeper),
+        stripe_(stripe),
+        origin_(keeper.origin_),
+        thread_([this](const std::stop_token& stop) {
           const Status kept = Keep(stop);
           if (kept.ok()) return;
           spdlog::warn("this machine keeps no copy of stripe {} for now, as {}", stripe_,
@@ -62,7 +72,7 @@ class Keeper::Follower {
       question.set_want_news(first || stripe_ != 0 ? 1 : copy_->ledger()->size() + 1);
       loan.Send(std::move(question));
       const std::optional<proto::Loan> answer = loan.Await();
-      if (!answer) break;
+      if (!answer || keeper_.peers_.heads_origin() != origin_) break;
       const proto::Loan::News& news = answer->news();
       Result<bool> busy = !news.chain().empty();
       if (*busy && std::exchange(first, false)) {
@@ -84,14 +94,17 @@ class Keeper::Follower {
                                    std::bind_front(FreeBytes, folder.parent_path()));
       HW_TRY(copy);
       copy_ = *std::move(copy);
-      return {};
+      return ReplaceFile(keeper_.files_, folder / MarkOf(origin_), {});
     };
-    if ((copy_ || open().ok()) && (stripe_ != 0 || news.manifests().empty() ||
-                                   copy_->ledger()->MayBeginWith(news.manifests(0)))) {
+    const bool opens = copy_ || open().ok();
+    if (opens && (stripe_ != 0 || news.manifests().empty() ||
+                  copy_->ledger()->MayBeginWith(news.manifests(0)))) {
       return {};
     }
     warm_ = false;
     copy_.reset();
+    // An earlier release left no mark.
+    if (opens) HW_TRY(keeper_.SetAside(stripe_));
     std::error_code ignored;
     std::filesystem::remove_all(folder, ignored);
     return open();
@@ -121,6 +134,7 @@ class Keeper::Follower {
 
   Keeper& keeper_;
   const StripeId stripe_;
+  const std::uint64_t origin_;
   std::unique_ptr<StripeCopy> copy_;  // From the first news on.
   std::atomic<bool> warm_ = false;
   std::atomic<bool> failed_ = false;
@@ -135,6 +149,7 @@ Keeper::~Keeper() = default;
 void Keeper::Run(const std::stop_token& stop) {
   while (Rest(stop, kPoll)) {
     const std::scoped_lock lock(mutex_);
+    if (!FollowHistory()) continue;
     const CopyOrders orders = peers_.copy_orders();
     CopyReport report;
     for (StripeId stripe = 0; stripe < kMaxStripes; ++stripe) {
@@ -152,6 +167,38 @@ void Keeper::Run(const std::stop_token& stop) {
     }
     peers_.OnCopies(report);
   }
+}
+
+bool Keeper::FollowHistory() {
+  const std::uint64_t heard = peers_.heads_origin();
+  if (heard == 0 || heard == origin_) return origin_ != 0;
+  followers_.clear();
+  peers_.OnCopies({});
+  origin_ = 0;
+  const auto marks_another = [own = MarkOf(heard)](const std::string& name) {
+    return name.starts_with(kHistoryPrefix) && !name.starts_with(own);
+  };
+  for (StripeId stripe = 0; stripe < kMaxStripes; ++stripe) {
+    const auto names = FileSystem::Real().List(disk_.CopyFolder(stripe));
+    if (!names.ok() && names.error().code == ErrorCode::kNotFound) continue;
+    if (!names.ok() || (std::ranges::any_of(*names, marks_another) && !SetAside(stripe).ok()))
+      return false;
+  }
+  origin_ = heard;
+  return true;
+}
+
+// It may be that run's last copy.
+Status Keeper::SetAside(StripeId stripe) {
+  const Path copy = disk_.CopyFolder(stripe);
+  const Path aside =
+      copy.parent_path() / fmt::format("other-run-{}-{:016x}", stripe, RandomNonce());
+  HW_TRY(files_.Rename(copy, aside));
+  spdlog::error(
+      "its copy of stripe {} is of another history than the head's, and is kept as {}. `headwater "
+      "verify --export` can save that model. Delete the folder if you don't need it",
+      stripe, aside.string());
+  return files_.SyncFolder(copy.parent_path());
 }
 
 void Keeper::Delete(StripeId stripe) {

@@ -32,6 +32,9 @@ class Keeper {
   class Follower;
 
   void Run(const std::stop_token& stop);
+  // Returns whether every copy is known to be of the head's history, and so may be changed.
+  bool FollowHistory();
+  Status SetAside(StripeId stripe);
   void Delete(StripeId stripe);
 
   const MachineDisk& disk_;
@@ -40,6 +43,7 @@ class Keeper {
   std::mutex mutex_;
   std::map<StripeId, std::unique_ptr<Follower>> followers_;
   StripeSet on_disk_ = StripeSet().set();  // Those that may have a folder.
+  std::uint64_t origin_ = 0;               // Of that history.
   std::jthread thread_;
 };
 

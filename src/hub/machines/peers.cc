@@ -548,12 +548,20 @@ void Peers::Show(proto::MachineFiles files) {
   files_ = std::move(files);
 }
 
+std::uint64_t Peers::heads_origin() const {
+  const std::scoped_lock lock(mutex_);
+  const std::optional<MachineId> head = placement_.HolderOf(0);
+  return !head ? 0 : *head == self_ ? files_.origin() : followed_.at(*head).files.origin();
+}
+
 proto::Machines Peers::Roll() const {
   const std::scoped_lock lock(mutex_);
   proto::Machines roll;
   for (MachineId machine = 0; machine < listed().size(); ++machine) {
     const proto::MachineFiles& files = machine == self_ ? files_ : followed_.at(machine).files;
-    if (!placement_.StanceOf(machine) || !files.has_holds_run()) {
+    if (!placement_.StanceOf(machine) && machine >= config_.stripes) {
+      roll.add_spares_down(machine);
+    } else if (!placement_.StanceOf(machine) || !files.has_holds_run()) {
       roll.add_silent(machine);
     } else if (files.holds_run()) {
       roll.add_holding(machine);

@@ -64,6 +64,8 @@ class Peers {
   void Show(proto::MachineFiles files);
   // By what each machine has shown, this one too.
   [[nodiscard]] proto::Machines Roll() const;
+  // Names the history of the head's ledger. Zero while none is heard of.
+  [[nodiscard]] std::uint64_t heads_origin() const;
 
   [[nodiscard]] std::optional<MachineId> HolderOf(StripeId stripe) const;
   [[nodiscard]] Holders holders() const;
