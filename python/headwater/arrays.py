@@ -9,6 +9,7 @@ import numpy.typing as npt
 from headwater import _native
 from headwater.batches import MOST_SIGNS, digest_of_step
 from headwater.errors import HeadwaterError
+from headwater.rebinding import Rebinding
 from headwater.records import Plan
 from headwater.settings import FilePath, find_settings
 from headwater.site import Site, checked_unit
@@ -41,18 +42,17 @@ class ArraySite(Site):
         checked_unit(unit)
         native = _native.Site()
         names = _names_by_memory(arrays, buffers)
-        arrays = {key: arrays[key] for key in names}
-        for key, array in arrays.items():
-            kind = TYPES[array.dtype.name]
-            native.add(key, array.shape, key in buffers, names[key][1:], array, 0, kind)
+        self._is_trained = {key: key not in buffers for key in names}
+        self._rebinding = Rebinding(arrays, names)
+        with self._rebinding.own_references():
+            for key, (_, *aliases) in names.items():
+                shape, kind = arrays[key].shape, TYPES[arrays[key].dtype.name]
+                native.add(key, shape, key in buffers, aliases, arrays[key], 0, kind)
+            self._sample = _sample_of([arrays[key] for key in names if key not in buffers])
         super().__init__(native, find_settings(hub, credentials, name, state), overlap=False)
         self.unit = unit
         self._marks_steps = self._may_have_open_work = False
-        self._is_trained = {key: key not in buffers for key in arrays}
         self._first_names = {alias: key for key, aliases in names.items() for alias in aliases}
-        trained = [array for key, array in arrays.items() if key not in buffers]
-        largest = max(trained, key=np.size, default=np.zeros(0)).reshape(-1)
-        self._sample = largest[:: largest.size // (2 * MOST_SIGNS) | 1]
         self._sample_before = self._sample.copy()
 
     def before_update(self) -> None:
@@ -87,6 +87,9 @@ class ArraySite(Site):
         with self._timed():
             tokens = self._count(tokens)
             shares = self._shares_of(decay) if decay else None
+            if tokens:
+                self._rebinding.check()
+                self._tie_batches(steps=1)
             self._count_step(tokens)
             if (batch := digest_of_step(self._sample_before, self._sample)) is not None:
                 self._native.report_batch(batch)
@@ -112,6 +115,11 @@ class ArraySite(Site):
                 raise HeadwaterError(f"decay= names {key!r}, which is not among the trained arrays")
         decay = {self._first_names[key]: share for key, share in decay.items()}
         return [float(decay.get(key, 0)) for key in self._is_trained]
+
+
+def _sample_of(trained: list[npt.NDArray[Any]]) -> npt.NDArray[Any]:
+    largest = max(trained, key=np.size, default=np.zeros(0)).reshape(-1)
+    return largest[:: largest.size // (2 * MOST_SIGNS) | 1]
 
 
 def _names_by_memory(

@@ -29,6 +29,7 @@ class Ending:
         self.note_step()
         atexit.register(self._end)
         self._pool_worker = PoolWorker.among(frames)
+        frames.clear()  # This frame is among them, and the cycle would keep all their variables.
         if self._pool_worker:
             self._pool_worker.ends.append(self._end_between_tasks)
         if self._worker:  # A forked one runs no atexit.
@@ -118,8 +119,8 @@ def cancelled_at_exit(cancel: Callable[[], None]) -> Iterator[None]:
 
 
 def _main_frames() -> list[FrameType]:
-    innermost = sys._current_frames().get(threading.main_thread().ident or 0)
-    return [frame for frame, _ in traceback.walk_stack(innermost)] if innermost else []
+    innermost = [sys._current_frames().get(threading.main_thread().ident or 0)]  # Maybe this one.
+    return [frame for frame, _ in traceback.walk_stack(innermost.pop())] if innermost[0] else []
 
 
 def _is_awaited(thread: threading.Thread) -> bool:

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any
 
 from headwater.data import Data
 from headwater.errors import HeadwaterError
-from headwater.supply import Supply, Taken
+from headwater.supply import Supply, Taken, pop
 
 if TYPE_CHECKING:
     from headwater.site import Site
@@ -107,6 +107,7 @@ class Files(Supply):
         self._lines_ahead = []
 
     def remains(self) -> bool:
+        self._end_open_step()
         if self._lines and self._has_run_out:
             raise self._needs_step()
         self._pass_over_failed()
@@ -116,7 +117,7 @@ class Files(Supply):
         """The plan depends on the files that the step ends."""
         with self._lock:
             self._check_step()
-            for file, count in Counter(line.file for line in self._lines).items():
+            for file, count in Counter(line.file for line in self._lines[: self._trained]).items():
                 ends = count == file.untrained and file not in self._planned + self._reading.failed
                 self._planned += [file] * ends
                 if self._sampler:
@@ -125,16 +126,19 @@ class Files(Supply):
 
     def _use_received(self) -> None:
         self.before_plan()
-        for line in self._lines:
+        for line in pop(self._lines, self._next_step()):
             line.file.untrained -= 1
         for file in self._planned:
             self._ahead.remove(file.taken)
-        self._lines, self._planned = [], []
+        self._planned = []
         self._retry_skipped()
 
-    def _skip_received(self) -> None:
+    def _reached(self, most: int) -> int:
+        return len(self._lines)
+
+    def _skip_received(self, which: slice) -> None:
         again = []
-        for line in self._pop_lines():
+        for line in self._pop_lines(which):
             line.skips += 1
             if line.skips < (2 if self.site._tokens else MOST_SKIPS):
                 again.append(line)
@@ -153,7 +157,7 @@ class Files(Supply):
 
     def _hand_down(self, heir: Supply | None) -> None:
         self.return_rows_ahead()
-        self._reading.ready.extendleft(reversed(self._pop_lines()))
+        self._reading.ready.extendleft(reversed(self._pop_lines(slice(None))))
         reading, files = self._reading, self._ahead
         self._reading, self._ahead = Reading(), []
         if isinstance(heir, Files) and heir._continues(self):
@@ -168,12 +172,12 @@ class Files(Supply):
         is_alike = self._read == earlier._read or self._rows == earlier._rows
         return is_alike and self._identities == earlier._identities and not self._ahead
 
-    def _pop_lines(self) -> list[Line]:
+    def _pop_lines(self, which: slice) -> list[Line]:
         """For a step that won't come. A file that the library has been told ends comes again."""
-        lines = [line for line in self._lines if line.file not in self._planned]
+        lines = [line for line in pop(self._lines, which) if line.file not in self._planned]
         for file in self._planned:
             self.return_ahead(file.taken)
-        self._lines, self._planned = [], []
+        self._planned = []
         return lines
 
     def _open_files(self) -> None:

@@ -335,6 +335,9 @@ class Site:
         """Sends the last steps, for a loop that has nothing to train until a version holds them."""
         raise NotImplementedError
 
+    def _end_open_step(self) -> None:
+        """The loop has nothing more to train, so an optimizer that is still due has sat out."""
+
     def _leads(self) -> Sequence[Lead]:
         return self._settings.leads
 
@@ -357,6 +360,11 @@ class Site:
 
     def _report_loss(self, loss: SupportsFloat) -> None:
         self._native.report_loss(float(loss))
+
+    def _tie_batches(self, steps: int) -> None:
+        """The loop has just trained. So many steps with tokens have yet to be counted."""
+        for supply in self._supplies.copy():
+            supply.on_training(steps)
 
     def _before_plan(self) -> None:
         for supply in self._supplies.copy():

@@ -10,7 +10,7 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -25,6 +25,7 @@ if TYPE_CHECKING:
     from headwater.site import Site
 
 Numbers = npt.NDArray[np.int64]
+Thing = TypeVar("Thing")
 Identity = tuple[bytes | str, int]  # Of a set.
 COMING_POLL_S = 0.001
 ENDING_POLL_S = 0.02
@@ -77,6 +78,7 @@ class Supply:
         self._lock = threading.RLock()  # A loader's thread may take batches during a step.
         self._ahead: list[Taken] = []  # The loop has yet to get them.
         self._received: list[Taken] = []
+        self._trained = 0  # So many of those, the oldest, wait for their step to be counted.
         self._receivers: set[threading.Thread] = set()  # Since the last step.
         self._is_closed = False
         self._outlook = Outlook.WAIT
@@ -116,11 +118,14 @@ class Supply:
             self._outlook, self._has_run_out = outlook, outlook is not Outlook.READY
             if outlook is Outlook.READY:
                 return taken
+            if may_wait and not (self.per_step or self._ahead) and self._end_open_step():
+                continue
             if outlook is Outlook.DONE or not (may_wait and is_idle):
                 return None
             self._wait()
 
     def remains(self) -> bool:
+        self._end_open_step()
         if self._received and self._has_run_out and not (self._ahead or self.per_step):
             raise self._needs_step()
         if any(each._holds_any() for each in self._kin()):
@@ -163,6 +168,12 @@ class Supply:
                 self._ahead.remove(taken)
                 self._pass_over(taken)
 
+    def on_training(self, steps: int) -> None:
+        """An optimizer has stepped. So many steps have yet to be counted, with that one."""
+        with self._lock:
+            self._has_stepped = True
+            self._trained = self._reached(steps * self.per_step)
+
     def before_plan(self) -> None:
         """Comes before the plan of a step that has tokens."""
 
@@ -179,9 +190,13 @@ class Supply:
     def on_skipped_step(self) -> None:
         """The site has seen that no step trains what the loop has."""
         with self._lock:
-            self._has_stepped = self._has_skipped = True
-            self._has_failed_read = False
-            self._skip_received()
+            self._skip(slice(self._trained, self._reached(self._trained + self.per_step)))
+
+    def on_dropped_step(self) -> None:
+        """The steps that have yet to be counted never will be."""
+        with self._lock:
+            dropped, self._trained = self._trained, 0
+            self._skip(slice(dropped))
 
     def give_back(self) -> None:
         """The loop says so, perhaps of a step that the site has already seen it skip."""
@@ -218,6 +233,13 @@ class Supply:
             "the optimizer on them, even if they are fewer than usual"
         )
 
+    def _end_open_step(self) -> bool:
+        """Whether there was one, and it has ended. All ranks must take part."""
+        if not self._trained or (self.site._rank_count > 1 and not self._tell):
+            return False
+        self.site._end_open_step()
+        return not self._trained
+
     def _kin(self) -> list["Supply"]:
         """This one, and the site's others that have batches of any of its sets."""
         sets = {*self._identities}
@@ -238,7 +260,7 @@ class Supply:
         """Those that the loop may have gradients of. It may as well have dropped them."""
         if self._received == self._unreached and not self._has_run_out:
             return []
-        return self._received[: self.per_step - 1] if self.per_step else self._received
+        return self._received[: self._trained + self.per_step - 1 if self.per_step else None]
 
     def _end_iteration(self, heir: "Supply") -> None:
         has_only_looked = bool(self._doubted()) and not self._has_stepped
@@ -260,6 +282,7 @@ class Supply:
         for taken in self._doubted():
             self._doubt(taken)
         self._hand_down(heir)
+        self._trained = 0
 
     def _hand_down(self, heir: "Supply | None") -> None:
         self._return(self._received + self._ahead)
@@ -280,22 +303,29 @@ class Supply:
         raise error
 
     def _use_received(self) -> None:
-        for taken in self._pop_step():
+        for taken in pop(self._received, self._next_step()):
             if self._sampler:
                 self._sampler.use(taken.id)
 
-    def _skip_received(self) -> None:
-        for taken in self._pop_step():
+    def _next_step(self) -> slice:
+        count = min(self._trained, self.per_step or self._trained)
+        self._trained -= count
+        return slice(count)
+
+    def _skip(self, which: slice) -> None:
+        self._has_stepped = self._has_skipped = True
+        self._has_failed_read = False
+        self._skip_received(which)
+
+    def _skip_received(self, which: slice) -> None:
+        for taken in pop(self._received, which):
             self._pass_over(taken)
 
-    def _pop_step(self) -> list[Taken]:
+    def _reached(self, most: int) -> int:
+        """How many of the received batches the loop has worked on. `most` is for `per_step`."""
         reached = max(0, len(self._received) - self.held_back())
-        held, self._unreached = (
-            self._received[:reached][: self.per_step or None],
-            self._received[reached:],
-        )
-        del self._received[: len(held)]
-        return held
+        self._unreached = self._received[reached:]
+        return min(reached, most) if self.per_step else reached
 
     def _doubt(self, taken: Taken) -> None:
         if self._sampler:
@@ -355,6 +385,11 @@ class Supply:
         if self._tell:
             self._tell(numbers)
         return numbers
+
+
+def pop(things: list[Thing], which: slice) -> list[Thing]:
+    popped, things[which] = things[which], []
+    return popped
 
 
 def _say_warnings(sampler: _native.Sampler) -> None:

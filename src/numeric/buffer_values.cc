@@ -27,11 +27,19 @@ struct StandIn {
 };
 // Runs store these.
 constexpr Exact kInfinity = std::numeric_limits<Exact>::infinity();
-constexpr std::array<StandIn, 4> kStandIns{
+constexpr Exact kLargestFloat = std::numeric_limits<float>::max();
+constexpr Exact kLargestBFloat16 = 0x1.FEp127L;
+constexpr std::array<StandIn, 8> kStandIns{
     {{0x1.000102p-100F, kInfinity},
      {0x1.000104p-100F, -kInfinity},
      {0x1.000106p-100F, std::numeric_limits<Exact>::quiet_NaN()},
-     {0x1.000108p-100F, -0.0L}}};
+     {0x1.000108p-100F, -0.0L},
+     {0x1.00010Cp-100F, kLargestFloat},
+     {0x1.00010Ep-100F, -kLargestFloat},
+     {0x1.000110p-100F, kLargestBFloat16},
+     {0x1.000112p-100F, -kLargestBFloat16}}};
+// A model can hold the others as they are. Only an update can't.
+constexpr std::span<const StandIn> kModelsStandIns = std::span(kStandIns).first(4);
 
 // Calls use(a value of the C++ type). The 8-bit floats go as bytes.
 template <typename Use>
@@ -88,11 +96,17 @@ Exact Sum(std::span<const float> terms) {
   return std::accumulate(terms.begin(), terms.end(), -Exact{0});  // Adding to it keeps a -0.
 }
 
-void Split(Exact value, std::span<float> terms) {
-  for (const StandIn& each : kStandIns) {
+Exact Replaced(Exact value, std::span<const StandIn> stand_ins) {
+  for (const StandIn& each : stand_ins) {
     const bool same = value == each.value && std::signbit(value) == std::signbit(each.value);
-    if (same || (std::isnan(value) && std::isnan(each.value))) value = each.term;
+    if (same || (std::isnan(value) && std::isnan(each.value))) return each.term;
   }
+  return value;
+}
+
+bool IsOrdinary(Exact value) { return std::abs(value) <= kLargestOrdinary; }
+
+void Split(Exact value, std::span<float> terms) {
   for (float& term : terms) {
     term = static_cast<float>(value);
     value -= term;
@@ -110,7 +124,7 @@ Exact Join(std::span<const float> terms) {
 void ToTerms(DType dtype, const std::byte* values, std::span<float> terms) {
   const TypeFacts& type = FactsOf(dtype);
   for (std::size_t at = 0; at < terms.size(); at += type.terms, values += type.bytes) {
-    Split(Load(dtype, values), terms.subspan(at, type.terms));
+    Split(Replaced(Load(dtype, values), kModelsStandIns), terms.subspan(at, type.terms));
   }
 }
 
@@ -130,6 +144,11 @@ void RevealStandIns(DType dtype, std::span<float> terms) {
   }
 }
 
+bool StandsForExtreme(float term) {
+  if (term < kStandIns.front().term || term > kStandIns.back().term) return false;
+  return std::isfinite(term) && !IsOrdinary(Join({&term, 1}));
+}
+
 void ToSnapshot(DType dtype, const std::byte* values, const std::byte* taken,
                 std::span<float> writes) {
   const TypeFacts& type = FactsOf(dtype);
@@ -138,9 +157,10 @@ void ToSnapshot(DType dtype, const std::byte* values, const std::byte* taken,
   for (std::size_t at = 0, byte = 0; at < writes.size(); at += type.terms, byte += type.bytes) {
     if (is_narrow_float && writes[at] != 0 && std::abs(writes[at]) <= kLargestOrdinary) continue;
     const std::span<float> terms = writes.subspan(at, type.terms);
-    const Exact value = Load(dtype, values + byte);
-    if ((is_narrow_float || dtype == DType::kFloat64) && !(std::abs(value) <= kLargestOrdinary) &&
-        std::memcmp(values + byte, taken + byte, type.bytes) == 0) {
+    Exact value = Load(dtype, values + byte);
+    const bool is_taken = std::memcmp(values + byte, taken + byte, type.bytes) == 0;
+    if (is_taken || IsOrdinary(value)) value = Replaced(value, kStandIns);
+    if ((is_narrow_float || dtype == DType::kFloat64) && !IsOrdinary(value) && is_taken) {
       std::ranges::fill(terms, 0.0F);
     } else if (!std::isfinite(value)) {
       std::ranges::fill(terms, static_cast<float>(value));

@@ -18,9 +18,13 @@ void FromTerms(std::span<const float> terms, DType dtype, std::byte* values);
 // Puts the values in place of their stand-ins. FromTerms takes the result too.
 void RevealStandIns(DType dtype, std::span<float> terms);
 
+// Whether the term stands for a value that has no mean with others, such as an infinity.
+bool StandsForExtreme(float term);
+
 // The loop's values as writes, as in numeric/buffer_writes.h. A float that is huge or not finite,
-// and still what was `taken` from the run, is left out: it is a mask, or a minimum of nothing yet.
-// Any other such value gets no stand-in, so that the hub refuses it.
+// and what was `taken` from the run, is a mask, or a minimum of nothing yet. It goes as its
+// stand-in, or is left out if it has none. Any other such value goes as it is, so that the hub
+// refuses it.
 void ToSnapshot(DType dtype, const std::byte* values, const std::byte* taken,
                 std::span<float> writes);
 

@@ -1,9 +1,11 @@
 #include "numeric/buffer_writes.h"
 
 #include <cmath>
+#include <limits>
 #include <utility>
 
 #include "base/check.h"
+#include "numeric/buffer_values.h"
 
 namespace headwater {
 namespace {
@@ -26,6 +28,12 @@ void SnapshotMix::Add(std::span<const float> writes, float weight) const {
   if (!(weight > 0)) return;
   for (std::size_t at = 0; at < writes.size(); ++at) {
     if (writes[at] == 0 || (picked[at] && weight <= weights[at])) continue;
+    if (!picked[at] && StandsForExtreme(writes[at])) {  // Any ordinary value takes its place.
+      if (weights[at] > 0) continue;
+      values[at] = writes[at];
+      weights[at] = std::numeric_limits<float>::min();
+      continue;
+    }
     weights[at] = picked[at] ? weight : weights[at] + weight;
     values[at] = static_cast<float>(
         std::lerp(double{values[at]}, double{ValueOf(writes[at])}, double{weight} / weights[at]));

@@ -5,6 +5,7 @@ from collections import Counter
 
 from command import REGIONS, eventually, objects, output, refusal
 from hubs import Hubs
+from known_bug import known_bug
 
 
 def tokens_by_fate(hubs, site):
@@ -62,3 +63,21 @@ def test_the_books_are_what_the_sites_were_told(tmp_path):
         assert before[1]["applied_tokens"] + after[0]["applied_tokens"] == applied
         assert f"  {applied}  " in output("members", hubs.folder, "--since", "2020-01-01")
         assert "2027-03-01" in refusal("members", hubs.folder, "--since", "yesterday")
+
+
+def test_the_books_have_the_lost_tokens_of_a_site_that_ended_with_its_hub(tmp_path):
+    home = REGIONS[0]
+    with Hubs(tmp_path, "beat = 1.0") as hubs:
+        hubs.serve_all()
+        hubs.site("ends", home)
+        eventually(lambda: hubs.events("ends", "fate"))
+        hubs.kill(*REGIONS[1:])
+        taken = len(hubs.events("ends", "receipt"))
+        eventually(lambda: len(hubs.events("ends", "receipt")) > taken + 5)
+        hubs.kill("ends", home)
+        hubs.serve_all()
+        hubs.site("other", home)
+        hubs.advance(home, 3)
+        books = {line["site"]: line for line in objects("members", hubs.folder)}
+        with known_bug("only a site can tell a new hub what the old one lost"):
+            assert books["ends"]["refused_tokens"] > 0

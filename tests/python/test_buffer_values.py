@@ -1,8 +1,11 @@
 """A running site's buffers are its own, and a version has a recent snapshot of them."""
 
+from contextlib import nullcontext
+
 import numpy as np
 import pytest
 from headwater import ArraySite
+from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun, step_until
 from safetensors.numpy import load_file
 
@@ -47,6 +50,34 @@ def test_a_late_site_takes_the_runs_buffers_and_no_later_ones(run):
     firsts[:] = 9
     pass_versions(late, first.step, lambda: late.step(0))
     assert lates.tolist() == [-3, 0, 7]
+
+
+@pytest.mark.parametrize("closed", [-np.inf, np.inf, np.nan, np.finfo(np.float32).min, -1e30])
+def test_a_buffer_may_go_back_to_the_extreme_value_that_it_began_with(run, closed):
+    gates = np.full(4, closed, np.float32)
+    site = join(run, gates=gates)
+    gates[1:] = 0
+    pass_versions(site, site.step)
+    gates[:3] = closed
+    site.step()
+    site.leave(PATIENCE_S)
+    found = run.exported()["gates"]
+    with known_bug("that value has no stand-in") if closed == -1e30 else nullcontext():
+        np.testing.assert_array_equal(found, gates)
+
+
+def test_an_extreme_value_has_no_part_in_the_mean_of_sites_buffers(run):
+    lows = np.full((2, 2), np.inf, np.float32)
+    sites = [join(run, low=low) for low in lows]
+    lows[0, 0] = lows[1, 1] = 5
+
+    def has_both():
+        pass_versions(sites[0], *(site.step for site in sites))
+        found = {*run.exported()["low"].tolist()}
+        assert found <= {5, np.inf}
+        return found == {5}
+
+    step_until(has_both)
 
 
 def test_a_counter_of_any_size_is_taken_and_a_huge_statistic_is_refused(run):

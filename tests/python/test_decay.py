@@ -5,6 +5,7 @@ import time
 import numpy as np
 import pytest
 from headwater import ArraySite
+from known_bug import known_bug
 from local_run import PATIENCE_S, REGIONS, LocalRun, step_until
 
 DECAY, STEPS = 2e-4, 300
@@ -40,6 +41,12 @@ def test_reported_decay_acts_once_on_values_without_gradient(tmp_path):
     times, drift = times_that_decay_acts(tmp_path / "run", DECAY)
     assert 0.5 < times < 1.3
     assert drift < 0.001
+
+
+def test_unreported_decay_acts_once(tmp_path):
+    times, _ = times_that_decay_acts(tmp_path / "run", 0)
+    with known_bug("decay that a site doesn't report is amplified as work"):
+        assert times < 1.3
 
 
 def test_values_that_no_site_writes_stay_beside_others_that_shrink(tmp_path):

@@ -113,6 +113,33 @@ TEST_F(Leaving, ReadsAMirrorThatWasStaleAtTheLastStep) {
   EXPECT_EQ(delta_[0], 1);
 }
 
+TEST_F(Leaving, SendsNoLoadThatFollowsALastStepWhichChangedNothing) {
+  for (const float change : {1.0F, 0.0F}) {
+    site_.site->BeforeUpdate();
+    site_.Step(change, 10, {});
+  }
+  site_.values[0][0] = 7;
+  LeaveWell();
+  EXPECT_EQ(delta_[0], 1);
+}
+
+TEST_F(Leaving, AsksALoopThatMayHaveAMirrorWhatItsLastChangeWas) {
+  site_.site->BeforeUpdate();
+  std::ignore = site_.site->Plan();
+  site_.Step(1, 0, {.seal = true});
+  for (const float change : {1.0F, 0.0F}) {
+    site_.site->BeforeUpdate();
+    site_.Step(change, 10, {});
+  }
+  site_.values[0][0] = 3;
+  const Status asked = site_.site->Leave(1s);
+  ASSERT_FALSE(asked.ok());
+  ASSERT_THAT(asked.error().message, testing::HasSubstr("this site hasn't left"));
+  site_.Step(0, 0, {});
+  LeaveWell();
+  EXPECT_EQ(delta_[0], 3);
+}
+
 TEST_F(Leaving, IsLeftToTheParentByAForkedChildThatDestroysItsSite) {
   site_.Step(1, 10, {});
   const pid_t child = ::fork();

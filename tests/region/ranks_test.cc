@@ -1,6 +1,7 @@
 // A site's ranks act as one, whenever a hub or one of them restarts.
 #include <cmath>
 
+#include "main/known_bug.h"
 #include "net/relay.h"
 #include "region/test_hub.h"
 
@@ -185,6 +186,29 @@ TEST_F(Ranks, OneWhoseMirrorWasRefreshedAStepAgoHandsInNothingUntilItLeaves) {
   const std::vector<float> delta = Apply();
   ASSERT_TRUE(highs.get().ok() && leaving.get().ok());
   EXPECT_EQ(delta[299'999], 2);
+}
+
+TEST_F(Ranks, ABusyOneThatBeginsItsStepsHandsInItsPartThoughItsLastStepChangedNothing) {
+  for (const float change : {1.0F, 0.0F}) {
+    high_.site->BeforeUpdate();
+    low_.Step(1, 10, {});
+    high_.Step(change, 10, {});
+  }
+  std::future<Status> leaving = low_.StartLeave();
+  const std::vector<float> delta = Apply();
+  ASSERT_TRUE(leaving.get().ok());
+  EXPECT_EQ(delta[0], 2);
+  EXPECT_EQ(delta[299'999], 1);
+}
+
+TEST_F(Ranks, KnownBugABusyOneHandsInItsPartThoughItsLastStepChangedNothing) {
+  for (TestSite* rank : {&low_, &high_}) rank->Step(1, 10, {});
+  low_.Step(1, 10, {});
+  high_.Step(0, 10, {});
+  std::ignore = low_.site->Leave(5s);  // This hub confirms nothing by itself.
+  low_.site.reset();
+  std::ignore = high_.site->Leave(1s);
+  KnownBug([&] { EXPECT_TRUE(hub_->view().open_base) << "the steps are lost"; });
 }
 
 TEST_F(Ranks, OneWhosePieceSatOutTheLastStepUndoesALoadToo) {

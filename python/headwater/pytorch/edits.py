@@ -9,7 +9,6 @@ step's seal and merge. journal/device.md has the reasons.
 """
 
 import logging
-import math
 from collections.abc import Callable, Iterable
 from functools import partial
 
@@ -22,7 +21,6 @@ from headwater.pytorch.readings import Readings, Use
 from headwater.pytorch.samples import Sampler, Values, as_values, differ, sum_of_bits
 from headwater.pytorch.tensors import ModelTensor
 
-TIMES_USUAL = 4
 # The steps with no change before them that earn trust. Each breach multiplies their number by this.
 TRUST_AFTER_STEPS = 8
 
@@ -56,7 +54,7 @@ class Edits:
         firsts = [(x.name, self.sampler.of(at, self.latest)) for at, x in enumerate(parameters)]
         self.judge = _native.Edits([(name, values.tolist()) for name, values in firsts])
         self._loads = 0
-        self._is_loading = False
+        self.is_loading = False  # From a load's hook to the next look.
         self._sums: list[int] = []  # From before a load. Until the first step, from the join.
         on_load = Hook(lambda module, *_: self._note_load(module is model))
         self._hooks = [
@@ -87,23 +85,14 @@ class Edits:
         self.readings.catch_up()
         return not self.change and not differ(self._take(), self.latest).any()
 
-    def have_jumped(self) -> bool:
-        """Whether they are further from that than a step would take them."""
-        self.readings.catch_up()
-        usual = math.hypot(*map(self.judge.usual, range(len(self.parameters))))
-        return not math.dist(self._take(), self.latest) <= TIMES_USUAL * usual
-
-    def look(self, may_have_changed: bool = True) -> None:
+    def look(self) -> None:
         """Comes before each optimizer step, and judges what happened since the last."""
-        if self._is_loading:
-            self._is_loading = False
+        if self.is_loading:
+            self.is_loading = False
             pairs = enumerate(zip(self._sums, self._sum_bits(), strict=True))
             self._after_load(at for at, (old, new) in pairs if old != new)
-        before, use = self._gathered, partial(self._use_look, self._steps)
-        if not may_have_changed:
-            use(self.latest)
-            return
-        self._read(use)
+        before = self._gathered
+        self._read(partial(self._use_look, self._steps))
         if self.readings.is_late:
             differs = (self._gathered.view(torch.int64) != before.view(torch.int64)).any()
             self.is_suspect = differs if self.is_suspect is None else self.is_suspect | differs
@@ -159,8 +148,8 @@ class Edits:
 
     def _note_load(self, is_whole: bool) -> None:
         self._loads += is_whole
-        if not self._is_loading:
-            self._is_loading = True
+        if not self.is_loading:
+            self.is_loading = True
             self.readings.catch_up()
             self.judge.before_load(self._take())
             if self._has_stepped:  # A distributed checkpoint writes before the hook.
@@ -176,7 +165,7 @@ class Edits:
         return [sum_of_bits(parameter.found) for parameter in self.parameters]
 
     def _use_look(self, step: int, sample: Values) -> None:
-        is_changed = sample is not self.latest and differ(sample, self.latest).any()
+        is_changed = differ(sample, self.latest).any()
         self.latest = self.before_step = sample
         self.judge.look(sample)
         if is_changed:

@@ -1,8 +1,8 @@
 """The library's copy of the weights, and how it is kept in line with the model.
 
-The copy is taken right after each step, and the library reads nothing else. So whatever the loop
-does to the model between steps, the work so far is safe, and can be put back. On a CPU, a loan
-stands in for the copy for as long as only optimizers write to a parameter.
+The copy is taken only after a step or an edit that all ranks have agreed to keep, and the library
+reads nothing else. So whatever else happens to the model, the work so far is safe, and can be put
+back.
 """
 
 import torch
@@ -11,7 +11,6 @@ from headwater import _native
 from headwater.errors import HeadwaterError
 from headwater.pytorch.device import DeviceWeights
 from headwater.pytorch.holdings import Holding
-from headwater.pytorch.loans import Loan
 from headwater.pytorch.samples import plain
 from headwater.pytorch.tensors import ModelTensor, Role
 
@@ -34,35 +33,18 @@ class Slot:
     def __init__(self, holding: Holding, is_on_device: bool) -> None:
         self.holding = holding
         self.is_buffer = holding.tensor.role is not Role.PARAMETER
-        may_lend = not (self.is_buffer or is_on_device or holding.is_part)
-        self.loan = Loan.of(holding.tensor.found.data) if may_lend else None
-        if self.loan:
-            self.kept = self.host = holding.mine.read(self.loan.values)
-        else:
-            device, dtype = (
-                holding.local.device if is_on_device else "cpu",
-                holding.tensor.sent_type[0],
-            )
-            self.kept = self.host = holding.read().to(device, dtype, copy=True)
+        device = holding.local.device if is_on_device else "cpu"
+        self.kept = self.host = holding.read().to(device, holding.tensor.sent_type[0], copy=True)
         if is_on_device:
             self.host = self.kept.to("cpu", copy=True)
 
     def pull(self) -> None:
-        if self._is_apart():
-            self.kept.copy_(self.holding.read())
+        self.kept.copy_(self.holding.read())
 
     def push(self) -> None:
         if self.is_buffer:
             self.holding.tensor.make_writable()
-        if self._is_apart():
-            self.holding.write(self.kept)
-
-    def _is_apart(self) -> bool:
-        if self.loan:
-            if self.loan.is_of(self.holding.tensor.found):
-                return False
-            self.loan.part()
-        return True
+        self.holding.write(self.kept)
 
 
 class Memory:
@@ -80,8 +62,6 @@ class Memory:
             for each in holdings
             if not self.on_device or each.tensor.role is not Role.PARAMETER
         ]
-        self._loans = [(slot.loan, slot.holding.tensor) for slot in self.slots if slot.loan]
-        self._lends_all = not self.device and all(x.loan or x.is_buffer for x in self.slots)
         self._forms = [
             (x, x.value.shape, x.value.dtype, x.sent_type[0])
             for x in (each.tensor for each in holdings)
@@ -138,25 +118,12 @@ class Memory:
                     f"run. If it keeps changing, pass local=[{tensor.name!r}]"
                 )
 
-    def is_as_kept(self) -> bool:
-        """True only if nothing can have written to any parameter since `hold`."""
-        return self._lends_all and all(loan.guards(tensor.found) for loan, tensor in self._loans)
-
     def differs(self, parameter: ModelTensor) -> bool:
         """Whether this rank's share of it is other than the copy."""
         if self.on_device:
             return any(self.on_device.differs(x) for x in self._holdings if x.tensor is parameter)
         slots = (slot for slot in self.slots if slot.holding.tensor is parameter)
         return not all(torch.equal(slot.kept, slot.holding.read()) for slot in slots)
-
-    def release(self) -> None:
-        """Comes before an optimizer step that will count, and `hold` after it."""
-        for loan, tensor in self._loans:
-            loan.release(tensor.found)
-
-    def hold(self) -> None:
-        for loan, _ in self._loans:
-            loan.hold()
 
     def pull(self, is_suspect: torch.Tensor | None = None) -> None:
         for slot in self.slots:

@@ -6,7 +6,7 @@ import os
 import traceback
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 from weakref import WeakKeyDictionary, WeakSet
 
 import torch
@@ -34,6 +34,14 @@ class Follower(Protocol):
     def before_writing(self, optimizer: Optimizer) -> None: ...
     def after_step(self, optimizer: Optimizer) -> None: ...
     def after_skipped_step(self) -> None: ...
+
+
+class Turn(NamedTuple):
+    """Where an optimizer's step stands among the site's steps."""
+
+    repeats: bool  # It shows that a site's step was over before it.
+    ends: bool
+    is_late: bool  # It belongs to a site's step that has been counted.
 
 
 @dataclass
@@ -127,17 +135,16 @@ class Optimizers:
         """All that may hold state for its step."""
         return [optimizer, *self._given, *self._inner]
 
-    def take_turn(self, optimizer: Optimizer, trained: set[int]) -> tuple[bool, bool]:
-        """Whether this step showed that a site's step was over before it, and whether it ends one.
+    def take_turn(self, optimizer: Optimizer, trained: set[int]) -> Turn:
+        """A site's step is over when no optimizer is due that comes later in the order.
 
-        A site's step is over when no optimizer is due that comes later in the order. One is due
-        if it has stepped since this one last did, so any of them may sit out. One that is back
-        from that steps after the site's step was counted, so its work goes with the next.
+        One is due if it has stepped since this one last did, so any of them may sit out. One that
+        is back from that steps after the site's step was counted, so its work goes with the next.
         """
         seen = self._order.setdefault(optimizer, self._seen[optimizer])
         if self._last_stepped is not None:
             seen.steps += 1
-            return False, id(self._last_stepped) in seen.parameters
+            return Turn(False, id(self._last_stepped) in seen.parameters, False)
         order = list(self._order.values())
         place = next(at for at, each in enumerate(order) if each is seen)
         is_due = any(each.last_turn >= seen.last_turn for each in order[place + 1 :])
@@ -146,12 +153,14 @@ class Optimizers:
         is_back = follows and bool(self._ended) and self._ended.isdisjoint(trained)
         ends = not (is_due or is_back)
         self._ended = trained if ends else self._ended | trained if is_back else set()
-        if ends or repeats:
-            self._ended_at = self._turn + ends
+        if ends or is_back:
+            self._ended_at = self._turn + 1
+        elif repeats:
+            self._ended_at = self._turn
         self._turn += 1
         seen.last_turn = self._turn
         seen.steps += 1
-        return repeats, ends
+        return Turn(repeats, ends, is_back)
 
     def steps_of(self, optimizer: Optimizer) -> int:
         return self._seen[optimizer].steps

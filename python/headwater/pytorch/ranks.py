@@ -8,11 +8,12 @@ import torch
 import torch.distributed as dist
 from torch.distributed import distributed_c10d
 
+from headwater.errors import HeadwaterError
 from headwater.pytorch.edits import Change, Echo
 from headwater.records import Plan
 from headwater.supply import Numbers
 
-VOTE_NUMBERS = 9
+VOTE_NUMBERS = 12
 # Ranks merge once all have a new model. One that got the last model late would wait for ever.
 HAS_MODEL, LACKS_MODEL, IS_OVERDUE = range(3)
 MOST_UNMERGED_STEPS = 16
@@ -31,6 +32,7 @@ class Vote(NamedTuple):
     frozen_changed: bool
     trust_breached: bool
     has_trained: bool
+    tokens: int = 0
 
 
 class Ranks:
@@ -74,6 +76,9 @@ class Ranks:
     def most(self, number: int) -> int:
         return (self._maxima(number) or [number])[0]
 
+    def any_has(self, *flags: bool) -> list[bool]:
+        return [bool(each) for each in self._maxima(*flags) or flags]
+
     def agree(self, vote: Vote) -> Vote | None:
         """None while the ranks are apart."""
         model = HAS_MODEL if self._unmerged_steps < MOST_UNMERGED_STEPS else IS_OVERDUE
@@ -81,10 +86,11 @@ class Ranks:
         agreed = self._maxima(model, not vote.plan.seal, vote.plan.refused_update, *vote[1:])
         if agreed is None:
             return None
-        model, no_seal, refused, change, echo, *flags = agreed
+        model, no_seal, refused, change, echo, *flags, tokens = agreed
         plan = Plan(model != LACKS_MODEL, not no_seal, refused)
         self._unmerged_steps = self._unmerged_steps + 1 if vote.plan.merge > plan.merge else 0
-        return Vote(plan, Change(change), Echo(echo), *map(bool, flags))
+        frozen_changed, trust_breached, has_trained = map(bool, flags)
+        return Vote(plan, change, echo, frozen_changed, trust_breached, has_trained, tokens)
 
     def step_out(self) -> None:
         """Answers the others' next vote in advance, with word that no more will come."""
@@ -141,11 +147,18 @@ class Ranks:
     def _maxima(self, *numbers: int) -> list[int] | None:
         if not self._control:
             return list(numbers)
-        if not self.apart:
-            votes, work = self._reduce([0, *numbers])
-            work.wait()
-            self.apart = bool(votes[0])
-        return None if self.apart else votes[1 : 1 + len(numbers)].tolist()
+        if self.apart:
+            return None
+        votes, work = self._reduce([0, len(numbers), -len(numbers), *numbers])
+        work.wait()
+        apart, most, minus_fewest, *maxima = votes.tolist()
+        self.apart = bool(apart)
+        if not apart and most != -minus_fewest:
+            raise HeadwaterError(
+                "this site's ranks are in different calls. Make each optimizer step, and each call "
+                "of site.editing() or site.catch_up(), on every rank"
+            )
+        return None if apart else maxima[: len(numbers)]
 
     def _reduce(self, numbers: list[int]) -> tuple[torch.Tensor, dist.Work]:
         """Every vote has the same length, so stepping out answers any of them."""

@@ -9,7 +9,6 @@ import torch
 from torch.distributed.tensor import DTensor
 
 from headwater._native import sample_stride
-from headwater.pytorch.loans import address_of
 
 PLAIN_TYPES = (torch.Tensor, torch.nn.Parameter)
 INTEGERS = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int64}  # By their bytes.
@@ -143,4 +142,4 @@ def addresses_of(tensors: Sequence[torch.Tensor]) -> list[int]:
 def _address(tensor: torch.Tensor) -> int:
     if type(tensor) not in PLAIN_TYPES or tensor.layout is not torch.strided:
         tensor = plain(tensor)
-    return address_of(tensor) + int(tensor.storage_offset())
+    return tensor.untyped_storage().data_ptr() + int(tensor.storage_offset())

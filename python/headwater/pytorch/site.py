@@ -2,10 +2,12 @@
 
 import dataclasses
 import enum
+import os
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from typing import Any, SupportsFloat
+from weakref import WeakSet
 
 import torch
 import torch.distributed as dist
@@ -17,7 +19,7 @@ from torch.optim import Optimizer
 
 from headwater import _native
 from headwater.clock import Lead
-from headwater.errors import HeadwaterError, RefusedError
+from headwater.errors import HeadwaterError, RefusedError, UnavailableError
 from headwater.pytorch.aliases import EqualMatrices, check_ties
 from headwater.pytorch.constants import Constants
 from headwater.pytorch.decay import Decay, DecayOption, Formulas, Rounding
@@ -51,13 +53,19 @@ ONLY_COUNT = Plan(merge=False, seal=False, refused_update=0)
 
 _sites: dict[Inventory, "TorchSite"] = {}
 
+# A site that the program has dropped may be all that holds a process group. A forked child, such
+# as a loader's worker, must not collect it: it would wait for ever for that group's threads.
+_uncollected: WeakSet["TorchSite"] = WeakSet()
+_inherited: list["TorchSite"] = []
+os.register_at_fork(after_in_child=lambda: _inherited.extend(_uncollected))
+
 
 class Phase(enum.Enum):
     """Where the loop stands in an optimizer's step. An exception in the step leaves it there."""
 
     OUTSIDE = enum.auto()
-    WRITING = enum.auto()  # From the optimizer's first write until its step is kept whole.
-    WRITING_TO_LIBRARY = enum.auto()  # The same, while the library's memory is open to it.
+    WRITING = enum.auto()  # From the optimizer's first write until its step is judged.
+    KEEPING = enum.auto()  # The library may have only a part of the step, or of an edit.
 
 
 class TorchSite(Site):
@@ -75,6 +83,7 @@ class TorchSite(Site):
         settings: Settings,
         zero: Zero,
     ) -> None:
+        _uncollected.add(self)
         self.tokens_per_step: int | None = None
         # Sets that and `unit` again, for a loop that can count in whichever unit the run gets.
         self._recount: Callable[[TorchSite], None] | None = None
@@ -86,12 +95,12 @@ class TorchSite(Site):
         # For each optimizer's turn in an unfinished step of the site, whether it trained.
         # GradScaler may skip one.
         self._turns: list[bool] = []
-        self._dropped_after: int | None = None  # So many counted steps, a step was last dropped.
-        self._edited_after: int | None = None  # The same, for an edit that the library lacks.
+        self._lacks_step = False  # The last one was dropped.
+        self._lacks_edit = False  # The last one isn't in the library's copy.
         self._has_open_work = False  # The library has steps that it hasn't sealed.
-        self._was_handed_in = False  # Early, for another rank that left.
+        self._last_tokens = 0  # Of the last step that had any.
         self._sealed_tokens = 0  # Of the last step, if it sealed.
-        self._held_tokens = 0  # The same, if the device held that seal up and no step has followed.
+        self._held_tokens = 0  # For a last step to carry an edit, or a seal that a device held up.
         self._stopped_by: HeadwaterError | None = None
         with ExitStack() as cleanup:
             trained = inventory.having(Role.PARAMETER)
@@ -111,10 +120,8 @@ class TorchSite(Site):
             cleanup.push(lambda failure, *_: self.close() if failure else None)
             self._constants.meet(native.constants())
             self._memory.take()
-            self._memory.release()
             self._spread()
             fill_copies(ranks, self._holdings)
-            self._memory.hold()
             self.first_step = ranks.most(self.progress.steps)
             self._run_is_new = ranks.most(int(not self._native.run_is_new())) == 0
             cleanup.callback(UnevenInputs(inventory.model, ranks, self._on_level).close)
@@ -162,18 +169,24 @@ class TorchSite(Site):
 
         It is for an edit that belongs to training but comes only after some steps, such as QK-clip.
         Without it, a large one may be taken for a load or for pruning. After the last step, `leave`
-        sends the edit. Enter the block on every rank.
+        sends the edit. Enter the block on every rank: each waits for the others there.
         """
         if self._phase is not Phase.OUTSIDE:  # An edit in an optimizer's step is a part of that.
             yield
+            self._lacks_edit = True
             return
-        with self._timed(), self._stopping_on_error():
-            self._look()
         with self._lock:  # No other thread may hand in the last steps without the edit.
+            with self._timed(), self._stopping_on_error():
+                is_work = self._agree_on_weights()
             yield
-            with self._timed():
+            with self._timed(), self._stopping_on_error():
+                self._lacks_edit = True
+                self._follow_model()
                 self._edits.after_writing()
-                self._edited_after = self._steps
+                if is_work and self._last_tokens and not self._turns:
+                    self._keep()
+                    self._held_tokens = 0 if self._has_open_work else self._last_tokens
+                    self._phase = Phase.OUTSIDE
 
     def load_state_dict(self, state: Mapping[str, object]) -> None:
         """Like `join`'s `state=`, for torch.distributed.checkpoint. Call it on every rank.
@@ -205,7 +218,6 @@ class TorchSite(Site):
         super().close()
         if self._memory.on_device:
             self._memory.on_device.close()
-        self._memory.release()
 
     def before_step(self, optimizer: Optimizer) -> None:
         if self._memory.device and torch.cuda.is_available() and is_current_stream_capturing():
@@ -224,24 +236,22 @@ class TorchSite(Site):
                 self._equal_matrices.look()
 
     def before_writing(self, optimizer: Optimizer) -> None:
+        if self._edits.is_loading:  # In the step's closure.
+            with self._timed(), self._stopping_on_error():
+                self._look()
+                self._masters.before_step()
         self._phase = Phase.WRITING
         self._optimizers.note_gradients(optimizer)
-        if not self._memory.device and not self._edits.may_drop_step:
-            with self._timed():
-                self._native.before_update()
-                self._memory.release()
-                self._phase = Phase.WRITING_TO_LIBRARY
 
     def after_step(self, optimizer: Optimizer) -> None:
         with self._timed(), ExitStack() as scope:
-            scope.callback(self._memory.hold)
             self._phase = Phase.WRITING
             tokens = self._count(self.tokens_per_step)
             scope.enter_context(self._stopping_on_error())
             self._unseen.forget()  # A closure's passes are a part of the step.
             gradients = self._optimizers.take_gradients(optimizer)
             decays = self._optimizers.stepped(optimizer, gradients)
-            steps_again, is_last = self._optimizers.take_turn(optimizer, set(decays))
+            turn = self._optimizers.take_turn(optimizer, set(decays))
             if is_skipped := was_skipped(optimizer):
                 decays = {}
             self._edits.after_step(list(decays))
@@ -254,10 +264,12 @@ class TorchSite(Site):
                 self._own_weights.check(self._optimizers.involved_in(optimizer))
             self._decay.add(decays)
             self._decay.check(optimizer, self._optimizers.steps_of(optimizer), decays)
-            if steps_again and self._turns:
+            if turn.repeats and self._turns:
                 self._unreported.append(tokens)
             self._turns.append(not is_skipped)
-            if is_last:
+            if tokens:
+                self._tie_batches(sum(map(bool, self._unreported)) + (not turn.is_late))
+            if turn.ends:
                 turns, self._turns = self._turns, []
                 scope.callback(self._zeros.end_step)
                 self._end_step(tokens, has_trained=any(turns))
@@ -266,16 +278,39 @@ class TorchSite(Site):
     def _leads(self) -> Sequence[Lead]:
         return self._following.notes
 
-    def _look(self) -> Values:
-        """Judges what the loop has done to the model. Returns the sample from before that."""
+    def _follow_model(self) -> None:
         self._inventory.follow()
         self._memory.check_forms()
-        self._mend_broken_step()
+
+    def _look(self) -> Values:
+        """Judges what the loop has done to the model. Returns the sample from before that."""
+        self._follow_model()
         if not self._run_is_new:
             self._edits.expect_load()
         left = self._edits.latest
-        self._edits.look(may_have_changed=not self._memory.is_as_kept())
+        self._edits.look()
         return left
+
+    def _agree_on_weights(self) -> bool:
+        """Between steps, on every rank: whether all that any of them has changed is work."""
+        edits = self._edits
+        self._look()
+        edits.readings.catch_up()
+        has_load, is_breached = self._ranks.any_has(edits.may_drop_step, edits.was_trust_breached)
+        if has_load or self._ranks.apart:
+            return False
+        if is_breached:
+            self._finish_seal()
+            self._release(was_load=False)
+            self._spread()
+        return True
+
+    def _keep(self, is_suspect: torch.Tensor | None = None) -> None:
+        """The only way from the model to the run. The caller ends the phase once it has counted."""
+        self._finish_seal()
+        self._phase = Phase.KEEPING
+        self._memory.pull(is_suspect)
+        self._lacks_edit = False
 
     def _check_no_load_into_new_run(self) -> None:
         if self._run_is_new:
@@ -302,12 +337,15 @@ class TorchSite(Site):
             plan = plan._replace(seal=False)
         frozen_changed = self._constants.changed(edits.readings)
         flags = frozen_changed, edits.was_trust_breached, has_trained
-        agreed = self._ranks.agree(Vote(plan, edits.change, edits.echo, *flags))
+        agreed = self._ranks.agree(Vote(plan, edits.change, edits.echo, *flags, tokens))
         if agreed is None:
             self._unreported += [tokens] * has_trained
             return
+        if agreed.tokens and not tokens:  # The step counts on all ranks or on none.
+            tokens = self._count(agreed.tokens)
+            self._tie_batches(sum(map(bool, self._unreported)) + 1)
         if not agreed.has_trained:
-            self.after_skipped_step()
+            self._drop_step()
             return
         if not edits.end_step(agreed.change, agreed.echo, self._run_is_new):
             self._put_back()  # The step goes too, since its gradient was that of other weights.
@@ -319,7 +357,7 @@ class TorchSite(Site):
             self._release(was_load=False)
             self._spread()
         self._zeros.hide_step()
-        self._memory.pull(edits.is_suspect)
+        self._keep(edits.is_suspect)
         self._report_steps()
         if (batch := self._inputs.take_digest()) is not None:
             self._native.report_batch(batch)
@@ -349,18 +387,35 @@ class TorchSite(Site):
             )
         return self._ranks.broadcast(any_thread)
 
+    def _end_open_step(self) -> None:
+        with self._timed(), self._stopping_on_error():
+            if self._turns and self._agree_on_weights():
+                self._audit(frozen_changed=False)
+                self._keep_open_step()
+            elif self._turns and not self._ranks.apart:  # The next step puts the weights back.
+                self._lacks_step = True
+                self._drop_step()
+
+    def _keep_open_step(self) -> None:
+        self._unreported.append(self._count(self.tokens_per_step))
+        self._keep()
+        self._report_steps()
+        self._turns.clear()
+        self._phase = Phase.OUTSIDE
+
     def _idle(self) -> None:
-        with self._timed(), self._stopping_on_error(), ExitStack() as scope:
+        with self._timed(), self._stopping_on_error():
             self._finish_seal()
             own = Plan(*self._native.plan())
             seals = self._has_open_work and not self._ranks.most(not own.seal)
             plan = Plan(False, seals, self._ranks.most(own.refused_update))
-            if plan.refused_update:
-                self._memory.release()
-                scope.callback(self._memory.hold)
             if plan.touches:
                 self._count_step(0)
                 self._carry_out(0, plan)
+            if plan.refused_update:  # No optimizer's step will gather the other ranks' ranges.
+                with self._zero.ungathered():
+                    fill_copies(self._ranks, self._holdings)
+                self._edits.after_writing()
 
     def _audit(self, frozen_changed: bool) -> None:
         """The checks that cost too much for every step. The first comes before any work is sent."""
@@ -387,9 +442,10 @@ class TorchSite(Site):
             self._native.set_unit(self._counted_unit)
             self._native.step(tokens, plan)
         self._sealed_tokens = max(1, tokens) * plan.seal
-        self._held_tokens *= not tokens
-        self._has_open_work |= tokens > 0
+        self._note_work(tokens)
         self._has_open_work &= not (plan.seal or plan.refused_update)
+        if plan.refused_update and self._held_tokens:
+            self._held_tokens, self._lacks_edit = 0, True
         if plan.writes:
             self._memory.take(is_merge=not plan.refused_update)
             self._zeros.show_step()
@@ -398,6 +454,12 @@ class TorchSite(Site):
             self._spread(with_buffers=bool(plan.refused_update))
             if plan.refused_update:
                 self._fixed_masks = FixedMasks(self._inventory)
+
+    def _note_work(self, tokens: int) -> None:
+        """The library has counted a step."""
+        self._lacks_step &= not tokens
+        if tokens:
+            self._has_open_work, self._held_tokens, self._last_tokens = True, 0, tokens
 
     def _differs_from_copy(self, parameter: ModelTensor) -> bool:
         return self._memory.differs(parameter)
@@ -425,25 +487,19 @@ class TorchSite(Site):
         for tokens in self._unreported:
             self._count_step(tokens)
             self._native.step(tokens, ONLY_COUNT)
+            self._note_work(tokens)
         self._unreported.clear()
 
-    def _mend_broken_step(self) -> None:
-        """An exception in a step left the library's memory open to whatever came after it."""
-        if self._phase is Phase.WRITING_TO_LIBRARY:
-            if self._edits.have_jumped():
-                raise HeadwaterError(
-                    "optimizer.step() was interrupted and the weights were replaced after that, so "
-                    "the last steps can't be sent; call site.leave() before loading weights"
-                )
-            self._phase = Phase.WRITING
-            self._memory.hold()
-            self._edits.after_writing()
+    def _drop_step(self) -> None:
+        self._turns.clear()
+        self._unreported.clear()
+        self._decay.take()
+        for supply in self._supplies.copy():
+            supply.on_dropped_step()
 
     def _put_back(self) -> None:
-        self._dropped_after = self._steps
-        self._unreported.clear()
-        self.after_skipped_step()
-        self._decay.take()
+        self._lacks_step = True
+        self._drop_step()
         self._release(was_load=True)
         self._memory.push()
         self._spread()
@@ -478,46 +534,36 @@ class TorchSite(Site):
                 self._release(was_load=False)
                 spread(self._holdings)
             self._edits.after_writing()
-            self._memory.pull()
+            self._tie_batches(steps)
+            self._keep()
             self._report_steps()
+            self._phase = Phase.OUTSIDE
 
     def _before_leaving(self) -> None:
-        """The model is read only for an unfinished step or edit, so a last load does no harm."""
+        """The model is read only for an unfinished step, so a last load does no harm."""
+        if self._phase is Phase.KEEPING and self._stopped_by is None:
+            raise UnavailableError(
+                "the site was interrupted while it took in a step, so its work since its last "
+                "update is dropped. Let a signal's handler set a flag, and leave from the loop"
+            )
         self._finish_seal()
         self._edits.readings.catch_up()
-        if self._edits.change and self._edits.was_trust_breached:
-            self._dropped_after = self._steps
+        self._lacks_step |= bool(self._edits.change and self._edits.was_trust_breached)
         self._release(was_load=bool(self._edits.change or self._stopped_by), is_leaving=True)
-        self._mend_broken_step()
         if self._stopped_by is None and (self._turns or self._steps == 0):
             self._edits.look()
-            if self._turns and self._edits.change:
-                self._dropped_after = self._steps
-            elif self._turns and self._steps > 0:
-                self._finish_seal()
-                self._memory.pull()
-                self._unreported.append(self._count(self.tokens_per_step))
-                self._report_steps()
-                self._turns.clear()
-        if self._edited_after == self._steps:
-            self._take_last_edit()
+        if self._stopped_by is None and self._turns:
+            # A first step needs an audit, for which a rank that leaves can't wait for the others.
+            may_send = self._phase is Phase.OUTSIDE and (self._steps > 0 or self._ranks.count == 1)
+            self._lacks_step = not may_send or bool(self._edits.change)
+            if not self._lacks_step:
+                if self._steps == 0:
+                    self._audit(frozen_changed=False)
+                self._keep_open_step()
         if self._held_tokens:  # The library sends only work that has a step.
             self._native.step(self._held_tokens, ONLY_COUNT)
             self._held_tokens = 0
         self._memory.hand_over()
-
-    def _take_last_edit(self) -> None:
-        """If it can't, `_after_leaving` raises, once the steps have been handed in."""
-        if self._stopped_by or self._was_handed_in or self._steps in (0, self._dropped_after):
-            return
-        with suppress(HeadwaterError):  # The model may have been cast.
-            self._look()
-            self._edits.readings.catch_up()
-            if not self._edits.change:
-                self._memory.pull()
-                self._edited_after = None
-                if not self._has_open_work:
-                    self._held_tokens = max(1, self._sealed_tokens)
 
     def _give_way(self) -> None:
         """Steps on this model would go nowhere with no word, unless it has joined again."""
@@ -546,23 +592,22 @@ class TorchSite(Site):
     def _hand_in_early(self) -> None:
         self._before_leaving()
         self._native.seal_if_awaited()
-        self._was_handed_in = True
 
     def _after_leaving(self) -> None:
         if self._stopped_by is None:
             self._unseen.check()
             self._edits.check_steps_were_seen()
             self._constants.check_alone()
-            if self._dropped_after == self._steps:
+            if self._lacks_step:
                 raise RefusedError(
-                    "the last step is in no version: it was dropped with a load, or another change "
-                    "to the weights that isn't work. What came before that was handed in"
+                    "the last step is in no version: it was unfinished, or dropped with a load or "
+                    "another change to the weights that isn't work. What came before that was "
+                    "handed in"
                 )
-            if self._edited_after == self._steps:
+            if self._lacks_edit:
                 raise RefusedError(
                     "the last edit in site.editing() is in no version, though all steps were "
-                    "handed in. Make such an edit right after a step, and call site.leave() before "
-                    "you load, cast or otherwise change the weights"
+                    "handed in. Make such an edit right after a step, before any load"
                 )
 
     @contextmanager

@@ -45,6 +45,7 @@ class KeepingSite final : public Site {
     const std::scoped_lock lock(mutex_);
     const StepPlan plan = site_->Plan();
     step_is_due_ = step_is_due_ || plan.seal;
+    if (MayMirror() && is_begun_) was_unchanged_at_plan_ = !kept_.ChangedParameter();
     return plan;
   }
 
@@ -91,7 +92,9 @@ class KeepingSite final : public Site {
   }
 
   Status Leave(std::chrono::milliseconds within) override {
-    if (!std::exchange(is_leaving_, true)) {
+    if (!is_leaving_) {
+      HW_TRY(CheckLastChange());
+      is_leaving_ = true;
       lingering_.reset();
       if (copy_ != Copy::kCurrent) Pull();
     }
@@ -119,7 +122,9 @@ class KeepingSite final : public Site {
     if (is_leaving_) return site_->Step(tokens, plan);
     const bool writes = plan.merge || plan.refused_update != 0;
     const bool reads = has_peers_ || marks_steps_;
-    if (writes || plan.seal || mirroring == Mirroring::kNever || !kept_.has_parameters()) {
+    if (MayMirror()) NoteWhenItChanged(/*is_asked=*/writes || plan.seal);
+    const bool is_in_place = mirroring == Mirroring::kNever || (changes_unasked_ && !refreshes_);
+    if (writes || plan.seal || is_in_place || !kept_.has_parameters()) {
       copy_ = Copy::kCurrent;
     } else if (reads && kept_.ChangedParameter()) {
       copy_ = marks_steps_ ? Copy::kCurrent : Copy::kChanged;
@@ -133,6 +138,31 @@ class KeepingSite final : public Site {
     HW_TRY(site_->Step(tokens, plan));
     if (writes) AsLibrary(*site_, [this] { kept_.Push(); });
     return {};
+  }
+
+  [[nodiscard]] bool MayMirror() const {
+    return mirroring_ == Mirroring::kPossible && marks_steps_;
+  }
+
+  // A mirror that may be stale changes only once a plan has asked for the weights.
+  void NoteWhenItChanged(bool is_asked) {
+    const std::optional<bool> was_unchanged = std::exchange(was_unchanged_at_plan_, std::nullopt);
+    if (!kept_.ChangedParameter()) return;
+    (is_asked && was_unchanged.value_or(true) ? refreshes_ : changes_unasked_) = true;
+  }
+
+  // In a loop that has changed its tensors both ways, a load looks just like a last refresh.
+  Status CheckLastChange() {
+    const std::scoped_lock lock(mutex_);
+    if (copy_ != Copy::kStale || !changes_unasked_) return {};
+    const std::optional<std::string> name = kept_.ChangedParameter();
+    if (!name) return {};
+    return Error{
+        ErrorCode::kInvalid,
+        fmt::format("'{}' has changed since a last step that changed nothing, so this "
+                    "site hasn't left. If that was a load, call BeforeUpdate, which undoes "
+                    "it. If it refreshed a mirror, call Step(0, {{}}). Then leave again",
+                    *name)};
   }
 
   // Steps at a rate of zero look the same, so this is no error.
@@ -209,7 +239,10 @@ class KeepingSite final : public Site {
   bool marks_steps_ = false;  // By BeforeUpdate.
   bool step_is_due_ = false;  // The peers may have sealed a step that this rank is about to end.
   bool is_leaving_ = false;
-  bool was_edited_ = false;  // Before the step that was last begun.
+  bool was_edited_ = false;                    // Before the step that was last begun.
+  std::optional<bool> was_unchanged_at_plan_;  // If one was asked for since BeforeUpdate.
+  bool refreshes_ = false;        // Some step changed the parameters only when its plan asked.
+  bool changes_unasked_ = false;  // Some step changed them before that, or with an empty plan.
   int steps_to_watch_ = kWatchedSteps;
   std::uint64_t undone_ = 0;
   Status failure_;

@@ -1,13 +1,6 @@
-import gc
-import os
-
 import pytest
 import torch
 from loops import DEVICES
-
-# A loader's worker must not collect an earlier test's process group: it would wait for ever for
-# that group's threads, which a forked child lacks.
-os.register_at_fork(after_in_child=gc.freeze)
 
 
 @pytest.fixture(params=DEVICES)

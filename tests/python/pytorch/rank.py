@@ -1,5 +1,6 @@
 """One rank of a site under torchrun: rank.py WRAPPER TASK."""
 
+import gc
 import os
 import signal
 import sys
@@ -11,6 +12,7 @@ import headwater
 import pytest
 import torch
 import torch.distributed as dist
+from headwater.pytorch.lingering import LOOK_EVERY_S
 from torch import nn
 from torch.distributed import distributed_c10d
 from torch.distributed.device_mesh import init_device_mesh
@@ -108,6 +110,42 @@ def edit_last():
     site.leave()
     if dist.get_rank() == 0:
         print("steps", site._steps)
+
+
+def edit_apart():
+    """Rank 0 comes late to the last edit, and loads weights after it. No step is sealed by then."""
+    model = Sum()
+    site, step = join_sum(nn.parallel.DistributedDataParallel(model))
+    site._native = MagicMock(wraps=site._native)
+    site._native.plan.return_value = False, False, 0
+    for _ in range(20):
+        step()
+    if dist.get_rank() == 0:
+        time.sleep(3 * LOOK_EVERY_S)  # Long enough to be handed in, if rank 1 could leave.
+    with site.editing(), torch.no_grad():
+        model.w.sub_(8 * 2**-10)
+    if dist.get_rank() == 0:
+        model.load_state_dict({"w": FIRST_WEIGHTS - 1})
+    site.leave(120)
+
+
+def edit_alone():
+    site, step = join_sum(Sum())
+    step()
+    with pytest.raises(headwater.HeadwaterError, match="ranks are in different calls"):
+        site.editing().__enter__() if dist.get_rank() == 0 else step()
+    site.leave(120)
+
+
+def fork_afterwards():
+    """A loader's worker collects garbage, among which is the site with its groups."""
+    gc.disable()
+    join_sum(Sum())[0].leave(120)
+    dist.destroy_process_group()
+    options = {"num_workers": 1, "worker_init_fn": lambda _: gc.collect(), "timeout": 60}
+    loader = torch.utils.data.DataLoader(range(3), multiprocessing_context="fork", **options)
+    assert [int(each) for each in loader] == [0, 1, 2]
+    sys.exit()
 
 
 def end_apart_mid_step():
@@ -266,5 +304,6 @@ if __name__ == "__main__":
     tasks = {"uneven": uneven, "restart": restart, "decay": decay_and_prune, "differ": differ}
     tasks |= {"end-apart": end_apart, "end-apart-mid-step": end_apart_mid_step}
     tasks |= {"count-apart": count_apart, "timeout": follow_timeout, "edit-last": edit_last}
+    tasks |= {"edit-apart": edit_apart, "edit-alone": edit_alone, "fork": fork_afterwards}
     tasks.get(sys.argv[2], lambda: main(*sys.argv[1:]))()
     dist.destroy_process_group()

@@ -8,8 +8,8 @@ import headwater
 import pytest
 import torch
 from backups import ShapedRun
-from headwater.pytorch.loans import address_of
 from headwater.pytorch.samples import spread_over
+from known_bug import known_bug
 from local_run import LocalRun, step_until
 from loops import RATE, Climber, assert_climbed, exported, first_weights, make_model
 from torch import nn
@@ -300,22 +300,12 @@ def test_the_trainers_best_model_is_not_sent(tmp_path):
         assert_climbed(run, exported(run)["w"], 40)
 
 
-@pytest.mark.parametrize("by_closure", [False, True])
-def test_a_cpu_model_is_copied_only_after_something_else_has_written_to_it(plain_run, by_closure):
+def test_memory_that_a_parameter_has_left_stays_as_it_is(plain_run):
     loop = Climber(plain_run)
-    weights, (slot,) = loop.model["w"], loop.site._memory.slots
-
-    def climb(steps):
-        for _ in range(steps):
-            weights.grad = -torch.ones(256)
-            loop.optimizer.step(*[lambda: weights.sum()] * by_closure)
-        return address_of(weights) == address_of(slot.kept)
-
-    assert climb(5)
-    replaced, before = weights.data, weights.data.clone()
+    loop.climb(5)
+    replaced, before = loop.model["w"].data, loop.model["w"].data.clone()
     point_at(loop.model, first_weights())
-    assert not climb(2)
-    assert not climb(10)
+    loop.climb(12)
     assert torch.equal(replaced, before)
     assert_climbed(plain_run, loop.finish()["w"], 16)
 
@@ -384,8 +374,7 @@ def test_an_edit_that_is_work_does_not_hide_the_load_before_it(plain_run, device
     with loop.site.editing():
         loop.model["w"].data.sub_(8 * RATE)
     loop.climb(11)
-    is_seen_late = load is copy_in and bool(loop.site._memory.on_device)
-    assert_climbed(plain_run, loop.finish()["w"], 30 - is_seen_late)
+    assert_climbed(plain_run, loop.finish()["w"], 30)
 
 
 @pytest.mark.parametrize("is_sealed", [False, True])
@@ -403,13 +392,33 @@ def test_an_edit_after_the_last_step_is_sent(plain_run, device, is_sealed):
     assert_climbed(plain_run, loop.finish()["w"], loop.site._steps - 8)
 
 
+def test_an_edit_after_the_last_step_counts_as_no_step(plain_run):
+    loop = Climber(plain_run)
+    step_until(lambda: loop.site._sealed_tokens, lambda: loop.climb(1))
+    with loop.site.editing(), torch.no_grad():
+        loop.model["w"].sub_(RATE)
+    loop.finish()
+    counted = Climber(plain_run).site.progress.tokens
+    with known_bug("the library sends only work that has a step"):
+        assert counted == loop.site._steps
+
+
 @pytest.mark.parametrize("spoil", [announce, copy_in, lambda model, _: model.bfloat16()])
-def test_leave_says_that_a_load_has_replaced_the_last_edit(plain_run, device, spoil):
+def test_the_last_edit_is_sent_whatever_follows_it(plain_run, device, spoil):
     loop = Climber(plain_run, make_model().to(device))
     loop.climb(20)
     with loop.site.editing(), torch.no_grad():
         loop.model["w"].sub_(8 * RATE)
     spoil(loop.model, first_weights() - 1)
+    assert_climbed(plain_run, loop.finish()["w"], 12)
+
+
+def test_leave_says_that_the_last_edit_was_of_loaded_weights(plain_run, device):
+    loop = Climber(plain_run, make_model().to(device))
+    loop.climb(20)
+    announce(loop.model, first_weights() - 1)
+    with loop.site.editing(), torch.no_grad():
+        loop.model["w"].sub_(8 * RATE)
     with pytest.raises(headwater.RefusedError, match=r"edit in site.editing\(\) is in no version"):
         loop.finish()
     assert_climbed(plain_run, exported(plain_run)["w"], 20)
@@ -437,7 +446,7 @@ def test_a_pointer_to_a_parameter_stays_good(run):
     address = loop.model["w"].data_ptr()
     for _ in range(5):
         loop.climb(1)
-        assert address_of(loop.model["w"]) == address
+        assert loop.model["w"].data_ptr() == address
 
 
 @pytest.mark.parametrize("loads", [False, True])
@@ -450,9 +459,17 @@ def test_a_load_after_an_interrupted_step_is_never_sent(plain_run, loads):
         loop.climb(5)
         return assert_climbed(plain_run, loop.finish()["w"], 25)
     copy_in(loop.model, first_weights() - 1)
-    with pytest.raises(headwater.HeadwaterError, match="was interrupted"):
-        loop.finish()
-    assert (exported(plain_run)["w"] >= first_weights()).all()
+    assert_climbed(plain_run, loop.finish()["w"], 20)
+
+
+def test_leaving_while_the_site_takes_in_a_step_sends_none_of_that_step(plain_run, device):
+    """As a signal's handler may."""
+    loop = Climber(plain_run, make_model().to(device))
+    loop.climb(1)
+    loop.site._count_step = lambda _: loop.site.leave()
+    with pytest.raises(headwater.UnavailableError, match="interrupted while it took in a step"):
+        loop.climb(1)
+    assert_climbed(plain_run, exported(plain_run)["w"], 0)
 
 
 def test_a_clamp_may_take_a_few_rows_back_to_their_first_values_after_every_step(run):

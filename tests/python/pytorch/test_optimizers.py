@@ -34,6 +34,14 @@ def test_any_optimizer_may_sit_out(any_run):
     assert loop.site._steps == pytest.approx(61, abs=1)
 
 
+def test_an_optimizer_may_sit_out_a_sites_only_step(plain_run, device):
+    model = make_model("a", "b").to(device)
+    a, b = (optim.SGD([model[name]], RATE) for name in "ab")
+    loop = Climber(plain_run, model, [a, b])
+    loop.climb(1, a)
+    assert_climbed(plain_run, loop.finish()["a"], 1)
+
+
 def test_a_merge_spoils_no_graph_that_the_next_optimizer_needs(run, device):
     model = nn.ModuleDict({name: nn.Linear(8, 8) for name in "dg"}).to(device)
     d, g = (optim.Adam(model[name].parameters()) for name in "dg")

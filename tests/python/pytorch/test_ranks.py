@@ -71,6 +71,19 @@ def test_each_rank_hands_in_its_part_of_an_edit_after_the_last_step(plain_run):
     assert_climbed(plain_run, exported(plain_run)["w"], steps - 8)
 
 
+def test_a_last_edit_is_whole_though_one_rank_is_late_to_it_and_then_loads(plain_run):
+    output_of(torchrun(plain_run, 2, "ddp", "edit-apart"))
+    assert_climbed(plain_run, exported(plain_run)["w"], 12)
+
+
+def test_an_edit_that_only_one_rank_announces_is_named(run):
+    output_of(torchrun(run, 2, "none", "edit-alone"))
+
+
+def test_a_loader_may_fork_after_the_site_and_its_groups_have_ended(run):
+    output_of(torchrun(run, 2, "none", "fork"))
+
+
 def test_a_sharded_site_may_load_its_checkpoint_after_joining(any_run):
     output_of(torchrun(any_run, 2, "fsdp", "restart"))
     assert_climbed(any_run, exported(any_run)["w"], 60)

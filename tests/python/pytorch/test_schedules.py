@@ -14,6 +14,7 @@ from accelerate.utils.deepspeed import DeepSpeedSchedulerWrapper
 from backups import ShapedRun, back_up
 from headwater.clock import Lead
 from headwater.pytorch.schedules import Schedulers, schedule_of
+from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun, headwater_command, step_until
 from loops import RATE, Climber
 from torch import nn
@@ -145,6 +146,11 @@ def test_a_repeated_step_keeps_a_second_cut_and_one_beside_any_scheduler(kind, c
         group["lr"] /= 1 + cuts_first
         scheduler.step()
         group["lr"] /= 2 - cuts_first
+
+
+def test_a_repeated_step_keeps_a_cut_that_comes_before_any_schedulers_step():
+    with known_bug("only a trial shows the cut, and an unknown scheduler may not bear one"):
+        test_a_repeated_step_keeps_a_second_cut_and_one_beside_any_scheduler(Own, True, 1.0)
 
 
 @pytest.mark.parametrize("first_step", [0, 11])
