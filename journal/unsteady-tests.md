@@ -18,7 +18,7 @@ Every test now has a time limit, after which it prints the stacks of all threads
 
 Those five tests leave a Gloo process group in a cycle of references. Its destructor waits for threads that a forked child lacks. The hang needs such a test, then a
 test with a worker in the same process, and a full collection in that worker's short life. So repeating one file could never show it.
-The suite now calls `gc.freeze()` in each forked child. We have no stack from the run that hung, so this cause is shown to be possible, and not proved.
+[The library now keeps such groups alive in a child](bugs/worker-collects-a-group.md). We have no stack from the run that hung, so this cause is shown to be possible, and not proved.
 
 ## Failures
 

@@ -48,6 +48,19 @@ where it held 3.0. The machine was at a load of 100 to 200, so the loop's lost t
   A loan that is intact proves that nothing was written, which spares one sample.
 - An exception inside `optimizer.step()` leaves the memory unguarded, and no hook runs. The next step or `leave` raises if the weights have jumped since.
 
+## Taking the loans out
+
+A loan lets an optimizer write into the library's copy before anyone knows whether its step counts. Independent tests showed that twice: [another rank drops the step](bugs/load-on-one-rank-drops-half-a-step.md),
+and [the step never ends](bugs/leave-in-a-step-repeats-a-batch.md). A load between two optimizers' turns is a third case.
+
+| Option | Verdict |
+|---|---|
+| A second vote, before the optimizer writes | Not built. Stages may have different numbers of optimizers, and it mends only the first case |
+| Lend only with one rank and one optimizer | Not built. An interrupted step would still cost all unsent work, which in an outage is a lot |
+| No loans | Chosen. One method writes the copy, after the ranks have agreed. Two private calls of torch and the guess about interrupted steps are gone |
+
+The price is the one above: a copy of the rank's parameters, and about 9 ms of a step of 400 ms. We didn't measure it again. Sites on a device never had loans.
+
 ## Telling a load from an edit
 
 `load_state_dict` has a hook. Anything else is judged on about 64 values of each tensor: a load is over 1.5 times a

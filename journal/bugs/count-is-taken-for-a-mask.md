@@ -1,4 +1,4 @@
-# A float count that began at zero was refused as a mask (a contract)
+# A float count that began at zero was refused as a mask (open)
 
 **Found by** an independent test of the clients. `counts[labels] += 1` raised in the first step.
 
@@ -17,3 +17,5 @@
 stop a rare count, or a mask that all sites grow alike, in the middle of a run and by chance. Negative zeros would show that the loop wrote the whole tensor, but `counts += bincount` does that too.
 
 **Closed in 0.3.0 as [a contract](../contracts.md).** Masks that sites fill differently are `local`. The guard is deleted, with its tests. The tests that were expected to fail are deleted.
+
+**Open again,** since a rule in the manual is no fix. [A sound loop looks the same](../contracts.md#what-cant-be-known). Expected to fail: `test_an_export_has_the_mask_that_each_site_trained_with`.

@@ -1,4 +1,4 @@
-# FTRL undid every merge, and wasn't refused (a contract)
+# FTRL undid every merge, and wasn't refused (open)
 
 **Found by** an independent test of about 115 optimizers. With pytorch_optimizer's FTRL, a tenth of a change to the weights survived the next step.
 
@@ -16,3 +16,5 @@ It was undone, so the bug is open again for other names, DAdaptAdaGrad among the
 as `test_such_an_optimizer_is_stopped_or_keeps_merges_under_any_name` shows. That test is expected to fail.
 
 **Closed in 0.3.0 as [a contract](../contracts.md).** An optimizer steps from the weights that it finds. The tests that were expected to fail are deleted.
+
+**Open again,** since a rule in the manual is no fix. [A sound loop looks the same](../contracts.md#what-cant-be-known). Expected to fail: `test_an_optimizer_that_computes_the_weights_is_stopped_or_keeps_merges`.

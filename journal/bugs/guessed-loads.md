@@ -1,4 +1,4 @@
-# Guessing loads at NumPy and C++ sites lost honest work (a contract)
+# Guessing loads at NumPy and C++ sites lost honest work (open)
 
 **Found by** an independent test of the clients, before the feature was released.
 
@@ -41,3 +41,5 @@ is [an error](line-search-is-refused.md) unless the loop calls `begin_again`. An
 a loop whose step jumps, so only requiring the call could end that. That would stop every program of the last release, also those that never load.
 
 **Closed in 0.3.0 as [a contract](../contracts.md).** The manual requires the call, or a load before joining. The tests that were expected to fail are deleted.
+
+**Open again,** since a rule in the manual is no fix. [A sound loop looks the same](../contracts.md#what-cant-be-known). Expected to fail: `test_a_load_never_moves_the_run_though_the_loop_begins_no_step`.

@@ -13,4 +13,8 @@ After 400 steps it had 0.98, since a long run's export is a running mean.
 **Cost.** The library sends only work that has a step. If the last step was already sealed, the edit goes as one more step with the same tokens, so that it weighs as much as that step.
 Ranks don't agree on this by a collective, since one may leave long before another. So each rank must enter the block.
 
-**Tests.** `test_an_edit_after_the_last_step_is_sent`, `test_leave_says_that_a_load_has_replaced_the_last_edit` and `test_each_rank_hands_in_its_part_of_an_edit_after_the_last_step`.
+**Tests.** `test_an_edit_after_the_last_step_is_sent`, `test_the_last_edit_is_sent_whatever_follows_it` and `test_each_rank_hands_in_its_part_of_an_edit_after_the_last_step`.
+
+**Replaced.** Each rank decided alone, which [sent half an edit](busy-rank-sends-half-an-edit.md). Ranks now agree in the block, and copy at its end.
+
+**Still open.** The extra step is counted. An update that has weight but no step needs the hubs' books to tell the two apart, which we haven't tried. `test_an_edit_after_the_last_step_counts_as_no_step` is expected to fail.

@@ -1,4 +1,4 @@
-# With one optimizer for each task, several iterations count as one step (a contract)
+# With one optimizer for each task, several iterations count as one step (open)
 
 **Found by** an independent test of the clients. Each iteration stepped one task's optimizer, and 200 iterations were booked as 120 steps. All of the work reached the run.
 
@@ -15,3 +15,5 @@ An independent test of that fix got 461 steps for 400 iterations, where the rele
 **Tests,** expected to fail: `test_catching_up_tells_one_iteration_from_the_next` and `test_iterations_that_each_step_one_tasks_optimizer_are_all_counted`.
 
 **Closed in 0.3.0 as [a contract](../contracts.md).** A step is one pass through the optimizers. The tests that were expected to fail are deleted.
+
+**Open again,** since a rule in the manual is no fix. [A sound loop looks the same](../contracts.md#what-cant-be-known). Expected to fail: `test_iterations_that_each_step_one_tasks_optimizer_are_all_counted`.

@@ -1,4 +1,4 @@
-# A NumPy loop that rebinds an array trains for nothing (a contract)
+# A NumPy loop that rebinds an array trains for nothing (open)
 
 **Found by** the project's own trials of training code.
 
@@ -16,3 +16,9 @@
 `test_leaving_confirms_no_steps_that_were_made_on_another_array` is expected to fail.
 
 **Closed in 0.3.0 as [a contract](../contracts.md).** Arrays are changed in place. The check of the dict's entries is deleted, and the warning of 16 idle steps stays. The tests that were expected to fail are deleted.
+
+**Fixed in part.** Python counts references. `step` raises if nothing but the site refers to an array, since the loop can then neither change it nor get a merge. That covers a variable and a dict's entry, and a buffer too.
+An array that only ever lay in a nameless dict passes, since such a program only follows the run. So does a view, whose base may be in use. It costs a few lookups for each array in a step.
+The first form missed the variable: a cycle of frames in `Ending` kept the caller's dict alive until the next collection. The tests are in `test_rebinding.py`.
+
+**Open again,** since a rule in the manual is no fix. [A sound loop looks the same](../contracts.md#what-cant-be-known). Expected to fail: `test_leaving_confirms_no_steps_that_were_made_on_another_array`.

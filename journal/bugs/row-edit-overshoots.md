@@ -1,4 +1,4 @@
-# One large edit of a row went out as work (a contract)
+# One large edit of a row went out as work (open)
 
 **Found by** an independent test of the clients.
 
@@ -17,3 +17,5 @@ A VQ-VAE that revives dead codes was ended at step 52, and rescaling two rows in
 **Tests.** Expected to fail: `test_new_values_for_one_row_are_named_and_not_sent`, and its like on two ranks. For the honest use: `test_a_clamp_after_every_step_may_bite_only_now_and_then` and `test_rows_may_get_new_values_in_a_table_that_is_edited_after_every_step`.
 
 **Closed in 0.3.0 as [a contract](../contracts.md).** Whatever changes a shared parameter in place is work. The tests that were expected to fail are deleted.
+
+**Open again,** since a rule in the manual is no fix. [A sound loop looks the same](../contracts.md#what-cant-be-known). Expected to fail: `test_new_values_for_one_row_are_named_and_not_sent`.

@@ -1,4 +1,4 @@
-# A search for the rate, or a write to a few rows, can pass as work (a contract)
+# A search for the rate, or a write to a few rows, can pass as work (open)
 
 **Found by** independent trials of training code.
 
@@ -29,3 +29,5 @@ Expected to fail: `test_a_linear_search_for_the_learning_rate_never_moves_the_ru
 **Cost.** One more pass over the weights at a restart, and for a sparse model at each step, or two if its parameters aren't lent. A restarted site whose first forward pass edits a few rows loses that step.
 
 **Closed in 0.3.0 as [a contract](../contracts.md).** Whatever changes a shared parameter in place is work. The guards against searches and against loads of a few rows are deleted, with their tests. The tests that were expected to fail are deleted.
+
+**Open again,** since a rule in the manual is no fix. [A sound loop looks the same](../contracts.md#what-cant-be-known). Expected to fail: `test_a_linear_search_for_the_learning_rate_never_moves_the_run` and `test_a_load_of_a_few_rows_through_data_never_moves_the_run`.

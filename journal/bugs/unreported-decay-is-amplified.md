@@ -1,4 +1,4 @@
-# Decay that a site doesn't report is amplified (a contract)
+# Decay that a site doesn't report is amplified (open)
 
 **Found by** the project's own study of the update rule. A NumPy or C++ site that applies decoupled weight decay and doesn't report it has it whitened and multiplied by the gain, like any work.
 
@@ -17,3 +17,5 @@ Requiring it to would stop every NumPy and C++ program that has no decay, so the
 **Test.** `test_unreported_decay_acts_once`, which is expected to fail. `test_values_that_no_site_writes_stay_beside_others_that_shrink` guards against the guess. The PyTorch wrapper reports decay by itself.
 
 **Closed in 0.3.0 as [a contract](../contracts.md).** Decay is what the site reports. The tests that were expected to fail are deleted.
+
+**Open again,** since a rule in the manual is no fix. [A sound loop looks the same](../contracts.md#what-cant-be-known). Expected to fail: `test_unreported_decay_acts_once`.
