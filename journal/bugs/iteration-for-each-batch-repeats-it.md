@@ -13,4 +13,6 @@
 **Why it is refused.** `show(next(iter(b))); train(next(iter(b))); step()` and `train(next(iter(b))); train(next(iter(b))); step()` make the same calls. To name both batches loses samples in the first loop.
 To hand out other batches and name only the last would train the first ones again in every step.
 
+**A bug of the fix.** An independent test found that a loop which takes one batch of each iteration, and drops a bad one, got that batch for ever. The second such iteration now counts as a skip.
+
 **Cost.** 0.3.0 served the second loop from its second step on, and lost samples in the first loop.

@@ -12,5 +12,7 @@ Loops that follow the old manual also call `give_back` then. With `per_step` tha
 **Test.** `test_a_step_that_the_scaler_skips_gets_one_more_try` and `test_a_batch_comes_again_if_a_stacks_optimizer_skips_its_step`.
 
 **Wrong guess.** Judging at each `scaler.step` fails with two optimizers, where one may run and the other not. So the site judges at `update`.
+That too failed with a scaler for each optimizer, as an independent test showed: a batch that the other had trained came again, with no record.
+Such a batch now stays with its step, or is doubted if the other optimizer has yet to come.
 
 **Cost.** Two methods of torch's class are replaced, for the whole process.

@@ -126,8 +126,8 @@ class PythonSite {
   }
 
   PythonSampler OpenData(const std::vector<DataTuple>& sets, std::uint64_t batch,
-                         std::uint64_t least) {
-    const DataOptions options{.sets = SetsOf(sets), .batch = batch, .least = least};
+                         std::uint64_t least, const std::vector<LikenessTuple>& likenesses) {
+    const DataOptions options{.sets = SetsOf(sets, likenesses), .batch = batch, .least = least};
     Sampler* sampler = *WithDevice([site = site(), &options] { return site->OpenData(options); });
     return {[this] { return site(); }, *sampler, options.sets};
   }
@@ -262,7 +262,8 @@ NB_MODULE(_native, module) {
   site.def("join", &PythonSite::Join, nb::arg("hub"), nb::arg("credentials"), nb::arg("name"),
            nb::arg("rank"), nb::arg("ranks"), nb::arg("newest_seen").none(), nb::arg("overlap"));
   site.def("close", &PythonSite::Close);
-  site.def("open_data", &PythonSite::OpenData, nb::keep_alive<0, 1>());
+  site.def("open_data", &PythonSite::OpenData, nb::arg("sets"), nb::arg("batch"), nb::arg("least"),
+           nb::arg("likenesses") = nb::list(), nb::keep_alive<0, 1>());
   PythonSampler::Bind(module, Raise);
   BindTraining(site);
   BindState(site);

@@ -14,22 +14,25 @@
 
 namespace headwater {
 
-// The fields of a DataSet, in their order.
+// The fields of a DataSet, in their order, and those of its Likeness.
 using DataTuple = std::tuple<nanobind::bytes, nanobind::bytes, std::uint64_t, std::uint64_t,
-                             std::uint64_t, std::uint64_t, std::vector<std::tuple<double, double>>,
-                             nanobind::bytes, std::vector<double>>;
+                             std::uint64_t, std::uint64_t, std::vector<std::tuple<double, double>>>;
+using LikenessTuple = std::tuple<nanobind::bytes, std::vector<double>>;
 
-inline std::vector<DataSet> SetsOf(const std::vector<DataTuple>& tuples) {
+inline std::vector<DataSet> SetsOf(const std::vector<DataTuple>& tuples,
+                                   const std::vector<LikenessTuple>& likenesses) {
   std::vector<DataSet> sets;
-  for (const auto& [name, content, size, seed, block, passes, weights, outline, sketch] : tuples) {
+  for (const auto& [name, content, size, seed, block, passes, weights] : tuples) {
     sets.push_back({.name = {name.c_str(), name.size()},
                     .content = {content.c_str(), content.size()},
                     .size = size,
                     .seed = seed,
                     .block = block,
-                    .passes = passes,
-                    .likeness = {{outline.c_str(), outline.size()}, sketch}});
+                    .passes = passes});
     for (const auto& [step, weight] : weights) sets.back().weights.push_back({step, weight});
+    if (likenesses.size() < sets.size()) continue;
+    const auto& [outline, sketch] = likenesses[sets.size() - 1];
+    sets.back().likeness = {{outline.c_str(), outline.size()}, sketch};
   }
   return sets;
 }

@@ -4,7 +4,6 @@ To the library a file is a batch, which begins with the step that holds its firs
 with the step that holds its last.
 """
 
-import threading
 import time
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -95,7 +94,7 @@ class Files(Supply):
         with self._lock:
             self._lines += self._lines_ahead[:count]
             del self._lines_ahead[:count]
-            self._receivers.add(threading.current_thread())
+            self._note_receiver()
 
     def repeat_last_row(self, count: int) -> None:
         """So many more ranks train it, since they would have none."""
@@ -155,6 +154,9 @@ class Files(Supply):
     def _doubted(self) -> list[Taken]:
         return [*dict.fromkeys(line.file.taken for line in self._lines)]
 
+    def _untrained(self) -> list[Taken]:
+        return [*dict.fromkeys(line.file.taken for line in self._lines[self._trained :])]
+
     def _hand_down(self, heir: Supply | None) -> None:
         self.return_rows_ahead()
         self._reading.ready.extendleft(reversed(self._pop_lines(slice(None))))
@@ -168,8 +170,9 @@ class Files(Supply):
             self._return(files)
 
     def _continues(self, earlier: "Files") -> bool:
-        """Another function, for lists of another size, may well give rows of another kind."""
-        is_alike = self._read == earlier._read or self._rows == earlier._rows
+        """A loop may make its function anew for each epoch. Any other gives other rows."""
+        is_remade = self._rows == earlier._rows and _code_of(self._read) == _code_of(earlier._read)
+        is_alike = is_remade or self._read == earlier._read
         return is_alike and self._identities == earlier._identities and not self._ahead
 
     def _pop_lines(self, which: slice) -> list[Line]:
@@ -214,6 +217,11 @@ class Files(Supply):
             self._reading.failed.remove(file)
             self._ahead.remove(file.taken)
             self._pass_over(file.taken)
+
+
+def _code_of(read: object) -> object:
+    read = getattr(read, "func", read)
+    return getattr(read, "__code__", type(read))
 
 
 def _rows_of(read: Callable[[int], Iterable[Any]], index: int) -> Iterator[Any]:

@@ -81,7 +81,6 @@ class Supply:
         self._trained = 0  # So many of those, the oldest, wait for their step to be counted.
         self._receivers: set[threading.Thread] = set()  # Since the last step.
         self._is_closed = False
-        self._outlook = Outlook.WAIT
         self.per_step = per_step
         # So many of the newest received batches are known not to have reached the loop.
         self.held_back: Callable[[], int] = int
@@ -115,14 +114,15 @@ class Supply:
         may, and if no batch of this site's is untrained."""
         while True:
             outlook, is_idle, taken = self._ask()
-            self._outlook, self._has_run_out = outlook, outlook is not Outlook.READY
+            self._has_run_out = outlook is not Outlook.READY
             if outlook is Outlook.READY:
                 return taken
             if may_wait and not (self.per_step or self._ahead) and self._end_open_step():
                 continue
             if outlook is Outlook.DONE or not (may_wait and is_idle):
                 return None
-            self._wait()
+            self.site._idle()
+            time.sleep(ENDING_POLL_S)
 
     def remains(self) -> bool:
         self._end_open_step()
@@ -130,14 +130,9 @@ class Supply:
             raise self._needs_step()
         if any(each._holds_any() for each in self._kin()):
             return True
-        if not self.take(may_wait=True) and self._outlook is Outlook.ENDING:
-            self._wait()  # Only once, since the loop has batches of other sets to step on.
+        taken = self.take(may_wait=True)
         self.return_ahead()
-        return self._outlook is not Outlook.DONE
-
-    def _wait(self) -> None:
-        self.site._idle()
-        time.sleep(ENDING_POLL_S)
+        return taken is not None
 
     def receive(self, taken: Taken) -> None:
         with self._lock:
@@ -145,7 +140,7 @@ class Supply:
                 raise self.ended()
             self._ahead.remove(taken)
             self._received.append(taken)
-            self._receivers.add(threading.current_thread())
+            self._note_receiver()
 
     def receive_next(self, count: int) -> None:
         """The loop has so many more batches, in the order in which they were taken."""
@@ -187,9 +182,11 @@ class Supply:
             if not self._holds_any():
                 self.site._supplies.discard(self)
 
-    def on_skipped_step(self) -> None:
-        """The site has seen that no step trains what the loop has."""
+    def on_skipped_step(self, is_sure: bool = True) -> None:
+        """The site has seen that no step trains what the loop has, or at least not all of it."""
         with self._lock:
+            for taken in () if is_sure else self._untrained():
+                self._doubt(taken)
             self._skip(slice(self._trained, self._reached(self._trained + self.per_step)))
 
     def on_dropped_step(self) -> None:
@@ -249,24 +246,23 @@ class Supply:
     def _holds_any(self) -> bool:
         return bool(self._ahead or self._received)
 
-    def _owes_step(self) -> bool:
-        """Others may be waiting for that step, so this site must not wait for them."""
-        others = self.site._supplies.copy()
-        return any(each._holds_any() for each in self._kin()) or any(
-            each._doubted() and not each.per_step for each in others
-        )
-
     def _doubted(self) -> list[Taken]:
         """Those that the loop may have gradients of. It may as well have dropped them."""
         if self._received == self._unreached and not self._has_run_out:
             return []
         return self._received[: self._trained + self.per_step - 1 if self.per_step else None]
 
+    def _untrained(self) -> list[Taken]:
+        """Those that the loop has worked on since an optimizer last stepped."""
+        return self._received[self._trained : self._reached(self._trained + self.per_step)]
+
     def _end_iteration(self, heir: "Supply") -> None:
         has_only_looked = bool(self._doubted()) and not self._has_stepped
+        left_at, steps = _left_at.setdefault(self.site, {}), self.site._steps
+        if has_only_looked and left_at.get(self._identities[0]) == steps:
+            self.on_skipped_step(is_sure=False)  # It would get the same batches for ever.
         self._take_back(heir)
         if has_only_looked:
-            left_at, steps = _left_at.setdefault(self.site, {}), self.site._steps
             if left_at.get(self._identities[0]) == steps - 1:
                 raise HeadwaterError(
                     "this loop begins several iterations for each step, and each would begin with "
@@ -288,13 +284,16 @@ class Supply:
         self._return(self._received + self._ahead)
         self._received, self._ahead = [], []
 
+    def _note_receiver(self) -> None:
+        self._receivers.add(_loops_thread())
+
     def _check_step(self) -> None:
         if self._has_failed_read:
             error = HeadwaterError(
                 "this rank's read of a batch failed, and the other ranks can't see that. Skip such "
                 "a step on every rank, and call give_back() on each"
             )
-        elif self._receivers - {threading.current_thread()} and not self.per_step:
+        elif self._receivers - {_loops_thread()} and not self.per_step:
             error = self.reads_ahead("another thread")
         else:
             self._receivers.clear()
@@ -346,7 +345,8 @@ class Supply:
         self._sampler: _native.Sampler | None = None
         if self._asks:
             sets = [_described(each) for each in self._sets]
-            self._sampler = self._opened_at.open_data(sets, self._size, self._least)
+            likenesses = [each.likeness for each in self._sets]
+            self._sampler = self._opened_at.open_data(sets, self._size, self._least, likenesses)
             _say_warnings(self._sampler)
 
     def _check_process(self) -> None:
@@ -368,7 +368,7 @@ class Supply:
                 outlook, number, indices = self._sampler.take()
                 _say_warnings(self._sampler)
                 if outlook != Outlook.WAIT:
-                    is_idle = not (indices or self._owes_step())
+                    is_idle = not (indices or any(each._holds_any() for each in self._kin()))
                     message[:4] = outlook, is_idle, number, len(indices) // 8
                     message[4 : 4 + len(indices) // 8] = np.frombuffer(indices, np.int64)
                     break
@@ -392,6 +392,12 @@ def pop(things: list[Thing], which: slice) -> list[Thing]:
     return popped
 
 
+def _loops_thread() -> threading.Thread:
+    """A thread that Python didn't start, such as autograd's on a GPU, works for the main one."""
+    thread = threading.current_thread()
+    return threading.main_thread() if isinstance(thread, threading._DummyThread) else thread
+
+
 def _say_warnings(sampler: _native.Sampler) -> None:
     for warning in sampler.take_warnings():
         say(logging.WARNING, warning)
@@ -400,4 +406,4 @@ def _say_warnings(sampler: _native.Sampler) -> None:
 def _described(data: Data) -> tuple[object, ...]:
     name, weights = data.name.encode(errors="replace"), sorted(data.weights.items())
     order = data.size, data.seed, data.block, data.passes or 0
-    return name, data.content, *order, weights, *data.likeness
+    return name, data.content, *order, weights

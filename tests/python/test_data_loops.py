@@ -1,6 +1,7 @@
 """Loops that leave an iteration over the run's data, and begin another."""
 
-from concurrent.futures import ThreadPoolExecutor
+import _thread
+from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from itertools import islice
 from random import Random
@@ -118,19 +119,29 @@ def test_a_look_through_other_batches_of_the_set_loses_nothing(plain_run):
     assert sorted(tally.train(batches_of(tally))) == [*range(120)]
 
 
-def test_a_loop_that_holds_a_batch_of_one_set_does_not_wait_for_another_set(plain_run):
-    tallies = Tally(plain_run, 4), Tally(plain_run, 4)
-    held = [
-        next(iter(x.site.batches(Data(name, 4), 4))) for x, name in zip(tallies, "ab", strict=True)
-    ]
-    with ThreadPoolExecutor(1) as pool:
-        rest = pool.submit(list, others := tallies[0].site.batches(Data("b", 4), 4))
+@pytest.mark.parametrize("make", [batches_of, stream_of])
+def test_a_loop_that_takes_one_batch_of_each_iteration_gets_past_one_that_it_drops(plain_run, make):
+    batches = make(tally := Tally(plain_run, 120))
+    assert len({tuple(next(iter(batches))) for _ in range(3)}) == 2
+    check_ledger(plain_run.folder, tally.train(batches))
+
+
+def test_a_step_may_come_on_a_thread_of_a_library(plain_run):
+    def step():
         try:
-            assert rest.result(PATIENCE_S) == []
-            assert others.remain()
-        finally:
-            tallies[1].train(held[1:])
-            tallies[1].site.leave()
+            stepped.set_result(tally.train([batch]))
+        except HeadwaterError as error:
+            stepped.set_exception(error)
+
+    batch, stepped = next(iter(batches_of(tally := Tally(plain_run, 120)))), Future()
+    _thread.start_new_thread(step, ())
+    assert stepped.result(PATIENCE_S) == batch
+
+
+def test_a_stream_with_another_function_reads_its_files_from_their_start(plain_run):
+    tally, files = Tally(plain_run, 2), Data("files", 1)
+    tally.train(islice(tally.site.stream(files, lambda _: [0] * 8, 4), 1))
+    assert next(iter(tally.site.stream(files, lambda _: [1] * 8, 4))) == [1] * 4
 
 
 def test_a_stream_whose_last_batch_is_short_ends_with_the_pass(plain_run):

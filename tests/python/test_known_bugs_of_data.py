@@ -1,5 +1,6 @@
 """Open bugs of loops that take the run's data."""
 
+from contextlib import suppress
 from itertools import islice
 
 import pytest
@@ -52,6 +53,35 @@ def test_a_site_that_is_refused_while_it_waits_for_samples_says_so(plain_run, mo
         next(iter(batches))
     with known_bug("only a step looks at a refusal"):
         assert raised.type is RefusedError
+
+
+def test_sites_that_hold_the_last_batches_of_two_sets_do_not_both_wait(plain_run, monkeypatch):
+    def waits(site, name):
+        def count_wait():
+            if not next(left):
+                raise StillWaitsError
+
+        left = reversed(range(50))
+        after_each_wait(monkeypatch, site, count_wait)
+        with suppress(StillWaitsError):
+            next(iter(site.batches(Data(name, 4), 4)), None)
+            return False
+        return True
+
+    sites = [Tally(plain_run, 4).site for _ in range(2)]
+    for site, name in zip(sites, "ab", strict=True):
+        next(iter(site.batches(Data(name, 4), 4)))
+    both_wait = all(map(waits, sites, "ba"))
+    with known_bug("neither knows that the other waits for it"):
+        assert not both_wait
+
+
+def test_a_new_stream_has_the_rows_of_its_functions_new_arguments(plain_run):
+    tally = Tally(plain_run, 2)
+    for row in range(2):
+        tally.train(islice(tally.site.stream(Data("files", 1), lambda _, x=row: [x] * 8, 1), 1))
+    with known_bug("it looks like a new seed for each epoch"):
+        assert tally.trained == [0, 1]
 
 
 def test_a_site_with_hundreds_of_sets_keeps_its_hub(plain_run, caplog):

@@ -33,7 +33,7 @@ class Follower(Protocol):
     def before_step(self, optimizer: Optimizer) -> None: ...
     def before_writing(self, optimizer: Optimizer) -> None: ...
     def after_step(self, optimizer: Optimizer) -> None: ...
-    def after_skipped_step(self) -> None: ...
+    def after_skipped_step(self, is_sure: bool) -> None: ...
 
 
 class Turn(NamedTuple):
@@ -93,9 +93,10 @@ class Optimizers:
         """It grows with each step of any of them."""
         return self._turn
 
-    def after_scaled_step(self, turn_before: int) -> None:
+    def after_scaled_step(self, turn_before: int, count: int | None = None) -> None:
+        """If the scaler had only `count` of the optimizers, others may yet train its batches."""
         if self._turn == turn_before and (follower := _listeners.get(self)):
-            follower.after_skipped_step()
+            follower.after_skipped_step(count is None or count >= len(self._order))
 
     def listen(self, follower: Follower) -> None:
         _hook_all_optimizers()

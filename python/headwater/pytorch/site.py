@@ -366,9 +366,9 @@ class TorchSite(Site):
         # Buffers pass through the host, which has to wait for them anyway.
         edits.begin_step(may_trust=bool(self._memory.on_device and not self._memory.slots))
 
-    def after_skipped_step(self) -> None:
+    def after_skipped_step(self, is_sure: bool = True) -> None:
         for supply in self._supplies.copy():
-            supply.on_skipped_step()
+            supply.on_skipped_step(is_sure)
 
     def _checked_part(self, part: Part | None, size: int) -> Part:
         own = super()._checked_part(part, size)

@@ -9,8 +9,8 @@ from torch.amp.grad_scaler import GradScaler
 
 from headwater.pytorch.optimizers import Optimizers, concerned_by
 
-# For each scaler, the sites that its present step concerns, with their turns before that.
-_steps: WeakKeyDictionary[GradScaler, dict[Optimizers, int]] = WeakKeyDictionary()
+# For each scaler, the sites that its present step concerns, with their turns before each optimizer.
+_steps: WeakKeyDictionary[GradScaler, dict[Optimizers, list[int]]] = WeakKeyDictionary()
 
 
 def follow_skips(scaling: Any, optimizers: Optimizers) -> None:
@@ -34,7 +34,7 @@ def follow_scalers(kind: Any = GradScaler) -> None:
     def followed(scaler: Any, optimizer: Any, *given: Any, **named: Any) -> Any:
         for each in concerned_by(optimizer) if scaler.is_enabled() else ():
             _follow_updates(scaler.__class__)
-            _steps.setdefault(scaler, {}).setdefault(each, each.turn)
+            _steps.setdefault(scaler, {}).setdefault(each, []).append(each.turn)
         return step(scaler, optimizer, *given, **named)
 
     kind.step = followed
@@ -47,8 +47,8 @@ def _follow_updates(kind: Any) -> None:
 
     @functools.wraps(update)
     def followed(scaler: GradScaler, *given: Any, **named: Any) -> Any:
-        for each, turn in _steps.pop(scaler, {}).items():
-            each.after_scaled_step(turn)
+        for each, turns in _steps.pop(scaler, {}).items():
+            each.after_scaled_step(turns[0], len(turns))
         return update(scaler, *given, **named)
 
     kind.update = followed

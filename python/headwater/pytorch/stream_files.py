@@ -36,8 +36,8 @@ class StreamFiles:
             self.order.sort(key=[*_names_in(stream._ex_iterable)].__getitem__)
 
     def file(self, index: int) -> Any:
-        """By the stream's own index."""
-        return self._stream.shard(self.count, index)
+        """By the stream's own index. To interleave one Parquet file only sleeps for seconds."""
+        return _without({"InterleavedShards"}, self._stream.shard(self.count, index))
 
     def check_tails(self) -> None:
         """A batched map fills its batches across files, and may drop the rest of a short one."""
@@ -61,7 +61,7 @@ class StreamFiles:
             return next(iter(self.file(probes[probe])), None)
 
         def first_unshuffled_row(probe: int) -> object:
-            return next(iter(_unshuffled(self.file(self.order[probes[probe]]))), None)
+            return next(iter(_without(SHUFFLES, self.file(self.order[probes[probe]]))), None)
 
         digest, likeness = digest_of_rows(first_row, PROBED_FILES)
         if digest == digest_of_rows(lambda _: None, PROBED_FILES)[0]:
@@ -79,20 +79,20 @@ def _kind_of(part: object) -> str:
     return type(part).__name__.removesuffix("Iterable").removesuffix("Examples")
 
 
-def _unshuffled(part: Any) -> Any:
+def _without(kinds: set[str], part: Any) -> Any:
     """For a shard, which has parts of its own. So this leaves its stream as it is."""
-    if _kind_of(part) in SHUFFLES:
-        return _unshuffled(part.ex_iterable)
+    if _kind_of(part) in kinds:
+        return _without(kinds, part.ex_iterable)
     held = vars(part)
     for name in held.keys() & {"_ex_iterable", "ex_iterable"}:
-        held[name] = _unshuffled(held[name])
+        held[name] = _without(kinds, held[name])
     if "ex_iterables" in held:
-        held["ex_iterables"] = [*map(_unshuffled, held["ex_iterables"])]
+        held["ex_iterables"] = [_without(kinds, each) for each in held["ex_iterables"]]
     return part
 
 
 def _count_rows(shard: Any) -> int:
-    return sum(1 for _ in islice(_unshuffled(shard), MOST_PROBED_ROWS))
+    return sum(1 for _ in islice(_without(SHUFFLES, shard), MOST_PROBED_ROWS))
 
 
 def _names_in(part: Any) -> Iterator[list[list[str]]]:
@@ -106,12 +106,15 @@ def _names_in(part: Any) -> Iterator[list[list[str]]]:
         yield [_name_of(each[index]) for each in lists]
 
 
-def _name_of(source: Any) -> list[str]:
-    """A path counts from its end, since sites may keep their files in different folders."""
+def _name_of(source: Any, depth: int = 3) -> list[str]:
+    """A path counts from its end, since sites may keep their files in different folders.
+
+    An object may refer to its parent, and so to all files. `depth` keeps those out.
+    """
     if isinstance(source, str | os.PathLike):
         return os.fspath(source).split("/")[::-1]
     if isinstance(source, list | tuple):
-        return [word for each in source for word in _name_of(each)]
+        return [word for each in source if depth for word in _name_of(each, depth - 1)]
     if isinstance(held := getattr(source, "__dict__", source), dict):
-        return _name_of([each for each in held.values() if not callable(each)])
+        return _name_of([each for each in held.values() if not callable(each)], depth)
     return [repr(source)]

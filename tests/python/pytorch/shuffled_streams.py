@@ -3,6 +3,7 @@
 import json
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import datasets
 import headwater
@@ -10,6 +11,7 @@ import torch
 from headwater import Data
 from headwater.content import digest_of_rows
 from headwater.huggingface import HeadwaterCallback
+from headwater.pytorch.stream_files import StreamFiles
 from transformers import Trainer, TrainingArguments
 
 FILES, ROWS = 32, 6
@@ -49,6 +51,15 @@ for data in None, Data("named", FILES):
 for function, drops in (dict, True), (lambda x: {"row": x["row"][: len(x["row"]) // 4 * 4]}, False):
     mapped = stream_in("a").map(function, batched=True, batch_size=4, drop_last_batch=drops)
     assert sorted(train(mapped, FILES)) == ALL, drops
+
+# A source may be any object.
+parent = SimpleNamespace()
+parent.shards = [SimpleNamespace(parent=parent, number=number) for number in range(9)]
+stream = datasets.IterableDataset.from_generator(
+    lambda shards: ({"row": each.number} for each in shards), gen_kwargs={"shards": parent.shards}
+)
+found = StreamFiles(stream.shuffle())
+assert [each["row"] for index in found.order for each in found.file(index)] == [*range(9)]
 
 # A set of format 4 has a digest of the shuffled stream, no likeness, and the stream's own numbers.
 stream = stream_in("a").map(lambda x: {"row": -x["row"]}).shuffle(seed=3, buffer_size=50)

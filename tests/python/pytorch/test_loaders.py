@@ -103,6 +103,26 @@ def test_a_step_that_the_scaler_skips_gets_one_more_try(run, caplog, kind):
     assert "gives up on sample 5" in caplog.text
 
 
+@pytest.mark.parametrize("skipped", [0, 1])
+def test_a_batch_that_only_one_of_two_scalers_skips_is_not_repeated_unrecorded(run, skipped):
+    model, tried = torch.nn.Linear(4, 4), []
+    optimizers = [torch.optim.SGD([each], 0.001) for each in model.parameters()]
+    site, scalers = (
+        run.join(headwater.join, model, optimizers),
+        [torch.amp.GradScaler("cpu") for _ in range(2)],
+    )
+    for batch in site.batches(Data("rows", 8), 1):
+        tried += batch
+        for at, (scaler, optimizer) in enumerate(zip(scalers, optimizers, strict=True)):
+            factor = torch.inf if (at, len(tried)) == (skipped, 4) else 1
+            model.zero_grad()
+            scaler.scale(model(torch.ones(4)).sum() * factor).backward()
+            scaler.step(optimizer)
+            scaler.update()
+    assert in_ledger(run) == [*range(8)]
+    assert len(tried) == 8 + objects("data", run.folder)[0]["repeats"]
+
+
 @pytest.mark.parametrize("workers", [0, 2])
 @pytest.mark.parametrize("way", ["joined", "in turn"])
 def test_a_loaders_sampler_may_draw_on_several_sets(run, way, workers):
