@@ -42,7 +42,7 @@ class Lobby final : private HubView, private StripeView, private regional::SiteC
   std::string ClusterFile() override { return assignment_.options.live->get()->text; }
   Result<std::uint64_t> Origin() override { return NotReady(); }
   Result<Version> Newest() override { return NotReady(); }
-  Result<Version> VersionAt(std::uint64_t /*number*/) override { return NotReady(); }
+  Result<proto::Version> VersionAt(std::uint64_t /*number*/) override { return NotReady(); }
   Result<proto::History> History(const std::optional<proto::Wish>& /*wish*/) override {
     return NotReady();
   }

@@ -383,10 +383,12 @@ class RunningHead final : private HubView, public StripeHost {
     });
   }
 
-  Result<Version> VersionAt(std::uint64_t number) override {
-    return Ask([this, number]() -> Result<Version> {
+  Result<proto::Version> VersionAt(std::uint64_t number) override {
+    return Ask([this, number]() -> Result<proto::Version> {
       if (!head_->serving()) return NotReady();
-      return head_->VersionAt(number);
+      const Result<Attestation> version = head_->VersionAt(number);
+      HW_TRY(version);
+      return ToProto(*version);
     });
   }
 

@@ -167,9 +167,11 @@ Digest Ledger::DigestAt(LedgerIndex index) const {
   return DigestOf(AsBytes(OrExit(ReadBytes(index))));
 }
 
-Result<std::optional<Digest>> Ledger::FindAttested(VersionNumber version) const {
-  const auto in = [version](const std::map<std::uint64_t, Digest>& digests) {
-    return digests.contains(version) ? std::optional(digests.at(version)) : std::nullopt;
+Result<std::optional<Attestation>> Ledger::FindAttested(VersionNumber version) const {
+  const auto in = [version](const LedgerState::Attested& attested) -> std::optional<Attestation> {
+    if (!attested.contains(version)) return std::nullopt;
+    const auto& [weights, momentum] = attested.at(version);
+    return Attestation{{version, weights}, momentum};
   };
   if (version >= state_.attested_from || in(state_.attested)) return in(state_.attested);
   const auto after = std::ranges::upper_bound(state_.chapters, version.value(), {},
@@ -184,17 +186,21 @@ Result<std::optional<Digest>> Ledger::FindAttested(VersionNumber version) const 
       read = manifest.error();
       continue;
     }
-    for (const proto::Version& each : manifest->attested())
-      attested_there_[each.number()] = FromProto(each.digest());
+    TakeAttested(*manifest, attested_there_);
   }
   searched_chapter_ = read.ok() ? std::optional(chapter) : std::nullopt;
   if (!in(attested_there_)) HW_TRY(read);
   return in(attested_there_);
 }
 
+std::optional<Attestation> Ledger::AttestationAt(VersionNumber version) const {
+  const Result<std::optional<Attestation>> found = FindAttested(version);
+  return found.ok() ? *found : std::nullopt;
+}
+
 std::optional<Digest> Ledger::Attested(VersionNumber version) const {
-  const Result<std::optional<Digest>> digest = FindAttested(version);
-  return digest.ok() ? *digest : std::nullopt;
+  const std::optional<Attestation> found = AttestationAt(version);
+  return found ? std::optional(found->version.digest) : std::nullopt;
 }
 
 std::optional<VersionNumber> Ledger::version() const {

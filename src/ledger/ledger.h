@@ -15,6 +15,7 @@
 #include "base/layout.h"
 #include "headwater/result.h"
 #include "headwater/types.h"
+#include "ledger/attestation.h"
 #include "ledger/ledger_state.h"
 
 namespace headwater {
@@ -77,9 +78,11 @@ class Ledger {
     return std::exchange(unreadable_, {});
   }
 
-  // The digest that a majority computed, if a manifest has recorded it. Fails as Read does.
-  [[nodiscard]] Result<std::optional<Digest>> FindAttested(VersionNumber version) const;
+  // What a majority computed, if a manifest has recorded it. Fails as Read does.
+  [[nodiscard]] Result<std::optional<Attestation>> FindAttested(VersionNumber version) const;
   // The same, for callers that can do without it or ask again.
+  [[nodiscard]] std::optional<Attestation> AttestationAt(VersionNumber version) const;
+  // Its digest of the weights.
   [[nodiscard]] std::optional<Digest> Attested(VersionNumber version) const;
 
   // The newest version's number, and the model's layout. Empty before version 0.
@@ -152,7 +155,7 @@ class Ledger {
   mutable std::optional<std::uint64_t> cached_chapter_;
   mutable std::vector<std::string> cached_;
   mutable std::optional<std::uint64_t> searched_chapter_;
-  mutable std::map<std::uint64_t, Digest> attested_there_;
+  mutable LedgerState::Attested attested_there_;
   mutable std::set<std::uint64_t> unreadable_;
 };
 

@@ -54,8 +54,7 @@ void LedgerState::Take(const proto::Manifest& manifest, const Digest& digest) {
   TakeWork(*this, manifest);
   quarantines.Take(manifest);
   if (manifest.has_restore()) restores.push_back(manifest.version());
-  for (const proto::Version& version : manifest.attested())
-    attested[version.number()] = FromProto(version.digest());
+  TakeAttested(manifest, attested);
   if (manifest.has_model()) {
     model = manifest.model();
     if (manifest.has_legacy()) later_constants = manifest.constants();
@@ -69,6 +68,11 @@ LedgerIndex LedgerState::IndexOf(VersionNumber version) const {
   const auto& [first_version, first_index] =
       *std::prev(std::ranges::upper_bound(version_runs, std::pair(version.value(), UINT64_MAX)));
   return first_index + (version - first_version);
+}
+
+void TakeAttested(const proto::Manifest& manifest, LedgerState::Attested& attested) {
+  for (const proto::Version& version : manifest.attested())
+    attested[version.number()] = {FromProto(version.digest()), FromProto(version.momentum())};
 }
 
 Progress After(Progress progress, const proto::Manifest& manifest) {

@@ -28,6 +28,7 @@ struct LedgerState {
 
     friend HW_FIELDS(Chapter, a, b, c);
   };
+  using Attested = std::map<std::uint64_t, std::pair<Digest, Digest>>;
   using Starts = std::vector<std::pair<std::uint64_t, std::uint64_t>>;
 
   std::uint64_t chapter_entries = kChapterEntries;
@@ -50,8 +51,9 @@ struct LedgerState {
   Starts version_runs;
   // By region and incarnation: the first sequence that each chapter judges, and its index.
   std::map<std::pair<RegionId, std::uint64_t>, Starts> judged;
-  // Digests by version: all from `attested_from` on, and those of most kept versions.
-  std::map<std::uint64_t, Digest> attested;
+  // Digests of weights and momentum by version: all from `attested_from` on, and those of most kept
+  // versions.
+  Attested attested;
   std::uint64_t attested_from = 0;
 
   // The manifest must be one that may come next.
@@ -64,6 +66,7 @@ struct LedgerState {
   friend HW_FIELDS(LedgerState, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s);
 };
 
+void TakeAttested(const proto::Manifest& manifest, LedgerState::Attested& attested);
 Progress After(Progress progress, const proto::Manifest& manifest);
 // A chapter's digest after one more entry. It begins as zero.
 Digest Chained(const Digest& chapter, const Digest& entry);

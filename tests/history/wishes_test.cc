@@ -78,28 +78,34 @@ TEST(Wishes, AVersionThatOnlyOneHubCanRebuildIsPinnedAndRestored) {
 }
 
 // Call it while the payload is written, so that its checksums fit.
-void Forge(Disk::Payload& payload) {
+void Forge(Disk::Payload& payload, bool momentum = false) {
   Disk::Shard& shard = payload.shards.front();
-  if (shard.bytes && !shard.forged)
-    shard = {.bytes = MakeBlob(Bytes(shard.bytes->size(), std::byte{})), .forged = true};
+  if (!shard.bytes || shard.forged) return;
+  Bytes bytes = *shard.bytes;
+  if (momentum) {
+    std::ranges::fill(std::span(bytes).last(sizeof(float)), std::byte{0x3f});
+  } else {
+    std::ranges::fill(bytes, std::byte{});
+  }
+  shard = {.bytes = MakeBlob(std::move(bytes)), .forged = true};
 }
 
-void ForgeIfWritten(ScriptedRun& run, RegionId region, VersionNumber version) {
+void ForgeIfWritten(ScriptedRun& run, RegionId region, VersionNumber version, bool momentum) {
   Disk::Payloads& payloads = LastStripe(run, region);
   const auto payload = payloads.find(run.CheckpointOf(version));
-  if (payload != payloads.end()) Forge(payload->second);
+  if (payload != payloads.end()) Forge(payload->second, momentum);
 }
 
 // No majority is alike, so the ledger never gets the checkpoint's own digest.
-TEST(Wishes, ARestoreIsUndoneThoughOneOfTwoReplicasWroteAWrongCheckpoint) {
+void ExpectAnUndoDespiteAWrongCheckpoint(bool momentum) {
   for (const bool striped : {false, true}) {
     for (const RegionId wrong : {0, 1}) {
       ScriptedRun run({.regions = 2, .replicas = 2, .striped = striped});
       ASSERT_TRUE(run.Advance(kEvery + 2) && run.Wish(0, Wish::PIN, kEvery).ok());
-      run.Watch([&](RegionId /*region*/) { ForgeIfWritten(run, wrong, run.version()); });
+      run.Watch([&](RegionId /*region*/) { ForgeIfWritten(run, wrong, run.version(), momentum); });
       ASSERT_TRUE(run.Advance(2) && run.Drain());
       const VersionNumber undo = run.version();
-      run.Watch([&](RegionId /*region*/) { ForgeIfWritten(run, wrong, undo); });
+      run.Watch([&](RegionId /*region*/) { ForgeIfWritten(run, wrong, undo, momentum); });
       ASSERT_TRUE(run.Wish(0, Wish::RESTORE, kEvery).ok());
       ASSERT_TRUE(run.Until([&] { return run.Holds(0, undo) && run.Holds(1, undo); }));
       run.Watch([](RegionId /*region*/) {});
@@ -114,6 +120,14 @@ TEST(Wishes, ARestoreIsUndoneThoughOneOfTwoReplicasWroteAWrongCheckpoint) {
       EXPECT_TRUE(run.Wish(wrong, Wish::RESTORE, undo).ok());
     }
   }
+}
+
+TEST(Wishes, ARestoreIsUndoneThoughOneOfTwoReplicasWroteAWrongCheckpoint) {
+  ExpectAnUndoDespiteAWrongCheckpoint(/*momentum=*/false);
+}
+
+TEST(Wishes, ARestoreIsUndoneThoughTwoCheckpointsDifferOnlyInMomentum) {
+  ExpectAnUndoDespiteAWrongCheckpoint(/*momentum=*/true);
 }
 
 TEST(Wishes, AWrongCheckpointThatTheOthersHaveCopiedIsNotRestored) {

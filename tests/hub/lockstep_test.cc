@@ -40,10 +40,11 @@ class LockstepTest : public testing::Test {
 
   void ReachRightly(std::uint64_t version) { Reach(version, {Part(version, 0), Part(version, 1)}); }
 
-  void LearnDigestsThrough(std::uint64_t newest) {
-    lockstep_.Compare([newest](std::uint64_t version) -> std::optional<Digest> {
+  void LearnDigestsThrough(std::uint64_t newest, const Digest& momentum = {}) {
+    lockstep_.Compare([&](std::uint64_t version) -> std::optional<Attestation> {
       if (version > newest) return std::nullopt;
-      return DigestOfParts(std::vector{Part(version, 0), Part(version, 1)});
+      return Attestation{{version, DigestOfParts(std::vector{Part(version, 0), Part(version, 1)})},
+                         momentum};
     });
   }
 
@@ -81,6 +82,23 @@ TEST_F(LockstepTest, ACheckpointsMomentumIsInDoubtUntilTheNextVersionMatches) {
   LearnDigestsThrough(kLoaded + 1);
   ReachRightly(kLoaded + 2);
   EXPECT_TRUE(lockstep_.sound());
+}
+
+TEST_F(LockstepTest, ACheckpointWithOtherMomentumThanTheMajoritysIsWrong) {
+  ReachRightly(kLoaded);
+  LearnDigestsThrough(kLoaded, Digest{1, 2});
+  EXPECT_TRUE(lockstep_.wrong());
+}
+
+TEST_F(LockstepTest, MomentumIsAttestedOnlyFromItsFirstMatchOn) {
+  for (std::uint64_t version = kLoaded; version <= kLoaded + 2; ++version) ReachRightly(version);
+  LearnDigestsThrough(kLoaded);
+  LearnDigestsThrough(kLoaded + 1, lockstep_.Computed(kLoaded + 1).value().momentum);
+  LearnDigestsThrough(kLoaded + 2);
+  const std::vector<Attestation> matched = lockstep_.Matched(0);
+  ASSERT_EQ(matched.size(), 3);
+  for (const Attestation& each : matched)
+    EXPECT_EQ(each.momentum != Digest(), each.version.number > kLoaded);
 }
 
 TEST_F(LockstepTest, AModelThatGoesWrongLaterIsNoLongerSound) {

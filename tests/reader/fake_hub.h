@@ -151,7 +151,11 @@ class FakeHub final : public HubView {
     return proto::Answer::Electorate();
   }
   Result<std::vector<TensorSpec>> Tensors() override { return layout->tensors(); }
-  Result<Version> VersionAt(std::uint64_t /*number*/) override { return Newest(); }
+  Result<proto::Version> VersionAt(std::uint64_t /*number*/) override {
+    const Result<Version> newest = Newest();
+    if (!newest.ok()) return newest.error();
+    return ToProto(*newest);
+  }
   Result<proto::DataAnswer> Data(const proto::DataQuery& /*query*/) override {
     return proto::DataAnswer();
   }

@@ -1,5 +1,12 @@
 headwater_library(sim FOLDERS life LINK hw_hub hw_head hw_region hw_client)
 target_include_directories(hw_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+# The functions that bad_memory.cc stands in for, as the linker names them.
+set(digest_of _ZN9headwater8DigestOfESt4spanIKSt4byteLm18446744073709551615EE)
+set(outer_step _ZN9headwater9OuterStepESt4spanIKfLm18446744073709551615EEffS0_IfLm18446744073709551615EES3_f)
+set_source_files_properties(bad_memory.cc PROPERTIES COMPILE_DEFINITIONS
+                            "DIGEST_OF=\"${digest_of}\";OUTER_STEP=\"${outer_step}\"")
+target_link_options(hw_sim INTERFACE
+                    LINKER:--wrap=${digest_of},--wrap=${outer_step},--undefined=__wrap_${digest_of})
 add_executable(headwater-sim main.cc)
 target_link_libraries(headwater-sim PRIVATE hw_sim CLI11::CLI11)
 

@@ -53,6 +53,7 @@ Nemesis::Nemesis(World& world, Cluster& cluster)
     }
   }
   if (world.rot()) {
+    world.weather().flips = random_.OneOf({0.0, 0.02, 0.1});
     for (const Fault fault : {&Nemesis::Rot, &Nemesis::RotAndRestart, &Nemesis::ForgeCheckpoint}) {
       faults_.insert(faults_.end(), random_.OneOf<std::size_t>({1, 3, 8}), fault);
     }

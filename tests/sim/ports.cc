@@ -8,6 +8,7 @@
 
 #include "base/digest.h"
 #include "proto/global.pb.h"
+#include "sim/bad_memory.h"
 
 namespace headwater::sim {
 namespace {
@@ -100,6 +101,7 @@ bool SimStore::WriteFails() {
 
 Status SimStore::Put(const PayloadId& id, std::uint32_t shard, ByteView bytes) {
   if (WriteFails()) return Error{ErrorCode::kIo, "the disk is full"};
+  BadMemory::Expose(bytes);
   const auto [found, added] = payloads().try_emplace(id.name);
   Disk::Payload& payload = found->second;
   if (added) payload = {id, std::vector<Disk::Shard>(id.shards)};
@@ -133,7 +135,9 @@ Result<Bytes> SimStore::Get(const Digest& name, std::uint32_t shard) {
   const Disk::Shard& stored = found->second.shards[shard];
   if (stored.repair) return *stored.repair;
   if (stored.flipped) return Error{ErrorCode::kCorrupt, "a bit has flipped"};
-  return *stored.bytes;
+  Bytes bytes = *stored.bytes;
+  BadMemory::Expose(bytes);
+  return bytes;
 }
 
 void SimStore::Remove(const Digest& name) {
@@ -233,13 +237,31 @@ void SimJobs::Post(Queue queue, std::function<void()> job, std::function<void()>
   };
   Duration wait = place_.WorkTime();
   if (queue == Queue::kModel) wait += place_.world.machine(place_.host).model_job_delay;
-  place_.After(wait, [this, &line, run_first](WanProcess&) {
-    run_first(line.jobs);
+  place_.After(wait, [this, queue, &line, run_first](WanProcess&) {
+    // A flip in work that has no digest yet is other work, which all hubs then apply alike.
+    const double flips =
+        queue == Queue::kCombine || queue == Queue::kSteps ? 0 : place_.world.weather().flips;
+    if (flips > 0 && place_.world.random().Chance(flips)) {
+      RunOnBadMemory([&] { run_first(line.jobs); });
+    } else {
+      run_first(line.jobs);
+    }
     place_.After(place_.WorkTime(), [this, &line, run_first](WanProcess& process) {
       run_first(line.dones);
       process.Settle(place_.stripe);
     });
   });
+}
+
+void SimJobs::RunOnBadMemory(const std::function<void()>& job) const {
+  Random& random = place_.world.random();
+  std::uint64_t moments_left = 1 + random.Below(random.OneOf<std::uint64_t>({1, 8, 64}));
+  const BadMemory memory([&](ByteView bytes) {
+    if (--moments_left != 0) return;
+    place_.world.Trace(place_.host, "== a bit flips in memory");
+    FlipBit(bytes, random.Below(8 * bytes.size()));
+  });
+  job();
 }
 
 spdlog::logger MakeLog(World& world, HostId host) {

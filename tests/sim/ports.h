@@ -102,6 +102,8 @@ class SimJobs : public Jobs {
     std::deque<std::function<void()>> dones;
   };
 
+  void RunOnBadMemory(const std::function<void()>& job) const;
+
   Place place_;
   std::array<Line, kQueues> lines_;
 };

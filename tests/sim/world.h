@@ -115,6 +115,7 @@ struct Weather {
   double doubling = 0;
   double lateness = 0;  // The chance that a message takes seconds.
   double store_errors = 0;
+  double flips = 0;  // The chance that a bit flips in a job that reads or writes the model.
   bool workers_survive = false;  // The end of their head.
   double misrouting = 0;         // The chance that one of two hosts of a region misses a message.
 };

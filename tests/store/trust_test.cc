@@ -237,8 +237,10 @@ TEST_P(EarlierFormat, OpensWholeAfterAPowerCutAtAnyCallOfItsMigration) {
                                     [](const auto& each) { return each.sealed.has_value(); }),
               sealed);
     // Earlier releases refuse the disk by these two.
-    EXPECT_EQ(RecordReader::Open(disk_, kData / kLedgerFile, kLedgerKind)->version(), 4);
-    EXPECT_EQ(RecordReader::Open(disk_, kData / kAcceptorFile, kAcceptorKind)->version(), 4);
+    EXPECT_EQ(RecordReader::Open(disk_, kData / kLedgerFile, kLedgerKind)->version(),
+              kFormatVersion);
+    EXPECT_EQ(RecordReader::Open(disk_, kData / kAcceptorFile, kAcceptorKind)->version(),
+              kFormatVersion);
     const StoppedDisk migrated = *Store::Inspect(kData, disk_);
     EXPECT_EQ(migrated.owner, owner);
     EXPECT_TRUE(migrated.damage.empty());

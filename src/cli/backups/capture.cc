@@ -178,6 +178,10 @@ Result<proto::Manifest> AskStart(HubChannel& hub, const ClusterConfig& config,
   HW_TRY(today.ReadOn(hub));
   today.BequeathQuarantines(config, legacy);
   legacy.set_run(config.run);
+  question.set_model_of(version.version().number);
+  const auto model = hub.Ask(question, Answer::kModel);
+  HW_TRY(model);
+  *legacy.mutable_version() = model->model().version();
   *legacy.mutable_history() = ToProto(*history);
   Progress progress = version.progress();
   progress.restore = {.undone_steps = progress.restore.undone_steps};
@@ -204,6 +208,14 @@ Result<Backup> WriteBackup(const HeldVersion& version, bool on_budget, proto::Ba
   if (version.version().digest != Digest() && written != version.version()) {
     return Error{ErrorCode::kCorrupt,
                  fmt::format("the hub sent version {} with the wrong digest", written.number)};
+  }
+  std::vector<Digest> momentum;
+  for (const proto::Backup::Shard& shard : record.shards())
+    momentum.push_back(FromProto(shard.momentum()));
+  if (const proto::Version& right = record.start().legacy().version();
+      right.has_momentum() && FromProto(right.momentum()) != DigestOfParts(momentum)) {
+    return Error{ErrorCode::kCorrupt,
+                 fmt::format("the hub sent version {} with the wrong momentum", written.number)};
   }
   *record.mutable_start()->mutable_legacy()->mutable_version() = ToProto(written);
   const Bytes file = Backup::Encode(record);

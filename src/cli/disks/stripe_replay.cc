@@ -48,6 +48,7 @@ StripeReplay StripeReplay::Until(std::uint64_t version) const {
 // Skips the steps of abandoned cuts, and those whose entry the ledger lacks.
 void StripeReplay::Index(const PayloadId& id, const SealedPayload& sealed) {
   if (ledger_->version() < id.version) return;
+  sealed_[id.name] = sealed.digest;
   if (id.kind == PayloadKind::kCheckpoint) {
     if (DiffersFromLedger(*ledger_, disk_->owner, id.version, sealed)) {
       problems_.push_back(
@@ -104,10 +105,12 @@ Status StripeReplay::Load(GlobalModel& model) const {
   const DiskOwner& owner = disk_->owner;
   const Layout& whole = *ledger_->layout();
   HW_TRY(whole.FitsStripes(owner.stripes));
-  const auto shards = Read(bases_.at(versions_.first));
+  const PayloadId& base = bases_.at(versions_.first);
+  const auto shards = Read(base);
   HW_TRY(shards);
   const auto layout = std::make_shared<const Layout>(whole.Stripe(owner.stripe, owner.stripes));
-  if (model.Load(layout, versions_.first, *shards).ok()) return {};
+  Status loaded = model.Load(layout, versions_.first, *shards, sealed_.at(base.name));
+  if (loaded.ok() || loaded.error().code == ErrorCode::kUnavailable) return loaded;
   return Corrupt("the checkpoint of version {} doesn't fit the model", versions_.first);
 }
 
@@ -120,8 +123,10 @@ Status StripeReplay::Apply(std::uint64_t version, GlobalModel& model) const {
     fits = Inspect(*(*step)[shard], layout.shard(shard).count).ok();
   }
   if (!fits) return Corrupt("the step of version {} doesn't fit the model", version);
-  model.Apply(*step, MakerOf(version).rule());
-  return {};
+  if (model.Apply(*step, MakerOf(version).rule(), sealed_.at(steps_.at(version).name))) return {};
+  return Error{
+      ErrorCode::kUnavailable,
+      fmt::format("version {} changed in this machine's memory while it was made", version)};
 }
 
 Status StripeReplay::CompareWithCheckpoint(std::uint64_t version, const GlobalModel& model) const {

@@ -42,6 +42,7 @@ class StripeReplay {
   // By version. A base is a checkpoint or version 0's weights.
   std::map<std::uint64_t, PayloadId> bases_;
   std::map<std::uint64_t, PayloadId> steps_;
+  std::map<Digest, Digest> sealed_;  // Their digests, by name.
   Range versions_;
   std::vector<std::string> problems_;
 };

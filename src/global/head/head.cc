@@ -191,7 +191,7 @@ void Head::SeekFirstWeights() {
 }
 
 void Head::MoveModel() {
-  lockstep_.Compare(std::bind_front(&Head::AgreedDigest, this));
+  lockstep_.Compare(std::bind_front(&Head::Agreed, this));
   serving_.Advance();
   if (serving_.leaderless() || (confirmation_ && agreement_.Confirmed(*confirmation_)))
     ledger_lags_ = false;
@@ -202,19 +202,20 @@ void Head::MoveModel() {
   serving_.NoteShown(sketched());
   if (adopting) return;
   if (const std::optional<Version> wrong = lockstep_.RebuildIfWrong()) {
-    context_.log.error("version {} is {} here but {} on a majority; rebuilding it", wrong->number,
-                       wrong->digest.Hex(), AgreedDigest(wrong->number).value_or(Digest()).Hex());
+    context_.log.error(
+        "version {} has other {} here than on a majority; rebuilding it", wrong->number,
+        Agreed(wrong->number).value_or(Attestation()).version == wrong ? "momentum" : "weights");
   }
   if (serving_.leaderless()) lockstep_.RebuildIfKeptInDoubt();
   lockstep_.Advance();
 }
 
 // The leader knows sooner than the ledger does.
-std::optional<Digest> Head::AgreedDigest(VersionNumber version) const {
-  if (version < context_.ledger.tip().attested) return context_.ledger.Attested(version);
-  std::optional<Version> agreed = leading_.agreed();
-  if (!agreed && agenda_.has_agreed()) agreed = FromProto(agenda_.agreed());
-  return agreed && agreed->number == version ? std::optional(agreed->digest) : std::nullopt;
+std::optional<Attestation> Head::Agreed(VersionNumber version) const {
+  if (version < context_.ledger.tip().attested) return context_.ledger.AttestationAt(version);
+  std::optional<Attestation> agreed = leading_.agreed();
+  if (!agreed && agenda_.has_agreed()) agreed = AttestationOf(agenda_.agreed());
+  return agreed && agreed->version.number == version ? agreed : std::nullopt;
 }
 
 void Head::SendOrders() {
@@ -370,7 +371,8 @@ proto::Report Head::MakeReport() {
   // A hub that lacks a stripe or loads its model would otherwise seem far behind, and get no
   // slices.
   if (const std::optional<Version>& held = applied() ? applied() : serving_.shown())
-    *report.mutable_applied() = ToProto(*held);
+    *report.mutable_applied() =
+        ToProto(lockstep_.Computed(held->number).value_or(Attestation{*held}));
   if (!reports_.complete()) {
     report.set_stripe_cut_off(true);
     return report;
@@ -423,17 +425,18 @@ void Head::Report() {
   }
 }
 
-Result<Version> Head::VersionAt(std::uint64_t number) const {
+Result<Attestation> Head::VersionAt(std::uint64_t number) const {
   const Version& newest = served().value();
   if (number > newest.number) {
     return Error{
         ErrorCode::kRefused,
         fmt::format("this hub has no version {} yet; its newest is {}", number, newest.number)};
   }
-  if (number == newest.number) return newest;
-  const Result<std::optional<Digest>> digest = context_.ledger.FindAttested(number);
-  if (!digest.ok()) return Error{ErrorCode::kUnavailable, digest.error().message};
-  return Version{number, digest->value_or(lockstep_.DigestOf(number).value_or(Digest()))};
+  const std::optional<Attestation> own = lockstep_.Computed(number);
+  if (number == newest.number) return own && own->version == newest ? *own : Attestation{newest};
+  const Result<std::optional<Attestation>> attested = context_.ledger.FindAttested(number);
+  if (!attested.ok()) return Error{ErrorCode::kUnavailable, attested.error().message};
+  return attested->value_or(own.value_or(Attestation{{number, Digest()}}));
 }
 
 proto::Damage Head::damage() const {

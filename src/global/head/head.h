@@ -104,8 +104,8 @@ class Head : private AgreementHost {
   [[nodiscard]] VoterDesk& voter_desk() { return voter_desk_; }
   // What holds up the wish at that desk, by the leader. Empty if nothing is known to.
   [[nodiscard]] const std::string& voters_wait_for() const { return agenda_.voters_wait_for(); }
-  // Requires serving(). Leaves the digest zero if it is no longer known.
-  [[nodiscard]] Result<Version> VersionAt(std::uint64_t number) const;
+  // Requires serving(). Leaves a digest zero if it is no longer known.
+  [[nodiscard]] Result<Attestation> VersionAt(std::uint64_t number) const;
 
   // As Agreement::Confirm.
   std::uint64_t ConfirmLedger() { return agreement_.Confirm(); }
@@ -163,7 +163,7 @@ class Head : private AgreementHost {
   void Advance();
   void SeekFirstWeights();
   void MoveModel();
-  [[nodiscard]] std::optional<Digest> AgreedDigest(VersionNumber version) const;
+  [[nodiscard]] std::optional<Attestation> Agreed(VersionNumber version) const;
   void LogDamage();
   void SendOrders();
   [[nodiscard]] bool HasLeadersAgenda() const;

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/convert.h"
-#include "base/digest.h"
 #include "base/try.h"
 #include "global/leader/history.h"
 
@@ -76,13 +75,13 @@ proto::Errand HistoryDesk::NewErrand(VersionNumber version) {
 }
 
 bool HistoryDesk::ReadWrongWeights(const proto::Errand& errand) const {
-  const std::optional<std::vector<Digest>> digests = reports_.Outcome(errand);
-  const std::optional<Digest> right = context_.ledger.Attested(errand.version());
-  return errand.read() && digests && right && *right != DigestOfParts(*digests);
+  const std::optional<Attestation> read = reports_.Outcome(errand);
+  const std::optional<Attestation> right = context_.ledger.AttestationAt(errand.version());
+  return errand.read() && read && right && right->Contradicts(*read);
 }
 
 // A checkpoint gets its digest in the ledger once a majority's copies are alike, and that exposes
-// the wrong ones. If a bare majority has a wrong one, each hub must judge its own by the weights.
+// the wrong ones. If a bare majority has a wrong one, each hub must judge its own by the ledger.
 void HistoryDesk::SettleDoubts() {
   const KeptVersions& all = *context_.ledger.tip().kept;
   const auto is_open = [&](VersionNumber version) {
@@ -112,8 +111,9 @@ void HistoryDesk::SettleDoubts() {
 Result<bool> HistoryDesk::Prepared(const Pending& pending) const {
   if (!pending.errand) return true;
   if (!ReadWrongWeights(*pending.errand)) return reports_.Outcome(*pending.errand).has_value();
-  return Refusal("the checkpoint of version {} has other weights than the hubs computed for it",
-                 pending.wish.version());
+  return Refusal(
+      "the checkpoint of version {} has other weights or momentum than the hubs computed",
+      pending.wish.version());
 }
 
 Status HistoryDesk::CheckRestore(VersionNumber version) const {

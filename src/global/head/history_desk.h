@@ -44,13 +44,13 @@ class HistoryDesk {
 
   void SettleDoubts();
   proto::Errand NewErrand(VersionNumber version);
-  // Whether the errand has read other weights than the ledger attests.
+  // Whether the errand has read other weights or momentum than the ledger attests.
   [[nodiscard]] bool ReadWrongWeights(const proto::Errand& errand) const;
   [[nodiscard]] Status CheckRestore(VersionNumber version) const;
   // `held` says that the stripes keep the version for this wish.
   [[nodiscard]] Status CheckPin(VersionNumber version, bool held) const;
   [[nodiscard]] Status CheckNotLost(VersionNumber version) const;
-  // Whether its errand is done. Fails if that has found the wrong weights.
+  // Whether its errand is done. Fails if that has found wrong values.
   [[nodiscard]] Result<bool> Prepared(const Pending& pending) const;
 
   const HeadContext& context_;

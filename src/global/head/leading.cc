@@ -55,8 +55,9 @@ void Leading::CarryOut(Coordinator::Effects effects, const Own& own) {
 void Leading::OnReport(RegionId from, const proto::Report& report) {
   if (!coordinator_) return;
   coordinator_->OnReport(from, report, context_.now());
-  const std::optional<Version>& agreed = coordinator_->agreed();
-  if (!agreed || (!agreed_.empty() && agreed->number <= agreed_.back().number)) return;
+  const std::optional<Attestation>& agreed = coordinator_->agreed();
+  if (!agreed || (!agreed_.empty() && agreed->version.number <= agreed_.back().version.number))
+    return;
   agreed_.push_back(*agreed);
   if (agreed_.size() > kAgreedKept) agreed_.pop_front();
 }
@@ -67,21 +68,21 @@ bool Leading::OnOwnReport(const proto::Report& report) {
 }
 
 // Reports pass over some versions, so a leader that keeps up goes by those that it has applied.
-std::vector<Version> Leading::Attestable(const Own& own) const {
+std::vector<Attestation> Leading::Attestable(const Own& own) const {
   const std::uint64_t first = context_.ledger.tip().attested;
-  if (const std::optional<Version> newest = coordinator_.value().DigestOfTheFew(context_.now());
-      newest && newest->number >= first) {
+  if (const std::optional<Attestation> newest = coordinator_.value().DigestOfTheFew(context_.now());
+      newest && newest->version.number >= first) {
     return {*newest};
   }
-  std::vector<Version> versions = lockstep_.Matched(first);
+  std::vector<Attestation> versions = lockstep_.Matched(first);
   const bool far_behind =
       !own.has_all_stripes || std::ranges::count(agenda_.far_behind(), context_.self) > 0;
   // A restore must not wait for a leader that is behind to compute it too.
   if (!far_behind && (own.current || !coordinator_.value().awaits_digest())) return versions;
-  for (const Version& version : agreed_) {
-    if (version.number >= (versions.empty() ? first : versions.back().number + 1) &&
-        version.number <= context_.ledger.version()) {
-      versions.push_back(version);
+  for (const Attestation& agreed : agreed_) {
+    if (agreed.version.number >= (versions.empty() ? first : versions.back().version.number + 1) &&
+        agreed.version.number <= context_.ledger.version()) {
+      versions.push_back(agreed);
     }
   }
   return versions;
@@ -90,7 +91,7 @@ std::vector<Version> Leading::Attestable(const Own& own) const {
 // Digests ride on the next manifest. They get one of their own if none is in sight, since a hub
 // that has loaded a checkpoint may be waiting for them.
 void Leading::Attest(const Own& own, std::optional<proto::Manifest>& proposal) {
-  const std::vector<Version> versions = Attestable(own);
+  const std::vector<Attestation> versions = Attestable(own);
   if (versions.empty()) {
     attest_since_ = context_.now();
     return;
@@ -100,7 +101,7 @@ void Leading::Attest(const Own& own, std::optional<proto::Manifest>& proposal) {
       coordinator_.value().awaits_digest() || context_.now() - attest_since_ >= patience;
   if (!proposal && !due) return;
   if (!proposal) proposal.emplace();
-  for (const Version& version : versions) *proposal->add_attested() = ToProto(version);
+  for (const Attestation& version : versions) *proposal->add_attested() = ToProto(version);
   attest_since_ = context_.now();
 }
 

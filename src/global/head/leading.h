@@ -45,13 +45,13 @@ class Leading {
   bool OnOwnReport(const proto::Report& report);
 
   // The newest version that a majority has reported to this hub, while it leads.
-  [[nodiscard]] std::optional<Version> agreed() const {
+  [[nodiscard]] std::optional<Attestation> agreed() const {
     return coordinator_ ? coordinator_->agreed() : std::nullopt;
   }
 
  private:
   void CarryOut(Coordinator::Effects effects, const Own& own);
-  [[nodiscard]] std::vector<Version> Attestable(const Own& own) const;
+  [[nodiscard]] std::vector<Attestation> Attestable(const Own& own) const;
   void Attest(const Own& own, std::optional<proto::Manifest>& proposal);
 
   const HeadContext& context_;
@@ -63,7 +63,8 @@ class Leading {
   std::function<std::uint64_t()> unix_time_s_;
 
   std::optional<Coordinator> coordinator_;
-  std::deque<Version> agreed_;  // The last that a majority reported to this hub as their leader.
+  std::deque<Attestation>
+      agreed_;  // The last that a majority reported to this hub as their leader.
   Instant attest_since_;
 };
 

@@ -25,19 +25,28 @@ bool Lockstep::Take(StripeId stripe, const proto::StripeReport& report) {
   for (const auto& digest : report.shard_digests()) {
     position.shard_digests.push_back(FromProto(digest));
   }
+  position.momentum_digests.clear();
+  for (const auto& digest : report.momentum_digests()) {
+    position.momentum_digests.push_back(FromProto(digest));
+  }
 
   std::vector<Digest> digests;
+  std::vector<Digest> momentum;
   for (const Position& each : stripes_) {
     if (each.version != target_) return false;
     digests.insert(digests.end(), each.shard_digests.begin(), each.shard_digests.end());
+    momentum.insert(momentum.end(), each.momentum_digests.begin(), each.momentum_digests.end());
   }
   HW_CHECK(!applied_ || applied_->number <= target_);
   applied_ = {report.applied(), DigestOfParts(digests)};
   if (applied_ == shown_) reproduced_ = applied_->number;
   const VersionNumber loaded = std::ranges::max_element(stripes_, {}, &Position::loaded)->loaded;
   // A later match says nothing about the versions before a load.
-  if (std::exchange(loaded_, loaded) != loaded) recent_digests_.clear();
-  recent_digests_[applied_->number] = applied_->digest;
+  if (std::exchange(loaded_, loaded) != loaded) {
+    recent_digests_.clear();
+    momentum_matched_.reset();
+  }
+  recent_digests_[applied_->number] = {*applied_, DigestOfParts(momentum)};
   if (recent_digests_.size() > kDigestsKept) recent_digests_.erase(recent_digests_.begin());
   return true;
 }
@@ -62,32 +71,35 @@ void Lockstep::Compare(const Truth& truth) {
   auto next = matched_ ? recent_digests_.upper_bound(*matched_) : recent_digests_.begin();
   for (; next != recent_digests_.end() && !wrong_; ++next) {
     const auto& [version, own] = *next;
-    const std::optional<Digest> right = truth(version);
+    const std::optional<Attestation> right = truth(version);
     if (!right) continue;
-    if (*right == own) {
-      matched_ = version;
+    if (right->Contradicts(own)) {
+      wrong_ = own.version;
     } else {
-      wrong_ = {version, own};
+      matched_ = version;
+      if (!momentum_matched_ && right->momentum == own.momentum) momentum_matched_ = version;
     }
   }
   if (matched_ >= last_wrong_) last_wrong_.reset();
 }
 
-// A digest is of the weights alone. Wrong momentum shows in the version after the checkpoint.
+// A match may be of the weights alone. Wrong momentum then shows in the version after it.
 bool Lockstep::sound() const {
   const std::optional<VersionNumber> right = std::max(matched_, reproduced_);
   return applied_ && !wrong_ && (loaded_ == 0 || right > loaded_ || right == applied_->number);
 }
 
-std::optional<Digest> Lockstep::DigestOf(VersionNumber version) const {
+std::optional<Attestation> Lockstep::Computed(VersionNumber version) const {
   const auto found = recent_digests_.find(version);
   return found == recent_digests_.end() ? std::nullopt : std::optional(found->second);
 }
 
-std::vector<Version> Lockstep::Matched(std::uint64_t first) const {
-  std::vector<Version> versions;
-  for (const auto& [version, digest] : recent_digests_) {
-    if (version >= first && version <= matched_) versions.push_back({version, digest});
+std::vector<Attestation> Lockstep::Matched(std::uint64_t first) const {
+  std::vector<Attestation> versions;
+  for (const auto& [version, own] : recent_digests_) {
+    if (version < first || version > matched_) continue;
+    const bool whole = loaded_ == 0 || (momentum_matched_ && version >= momentum_matched_);
+    versions.push_back(whole ? own : Attestation{own.version});
   }
   return versions;
 }
@@ -113,6 +125,7 @@ void Lockstep::Rebuild(VersionNumber trusted_through) {
   target_.reset();
   applied_.reset();
   matched_.reset();
+  momentum_matched_.reset();
   reproduced_.reset();
   recent_digests_.clear();
 }

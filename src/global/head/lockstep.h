@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/layout.h"
+#include "ledger/attestation.h"
 #include "proto/stripe.pb.h"
 
 namespace headwater {
@@ -22,8 +23,8 @@ class Lockstep {
   bool Take(StripeId stripe, const proto::StripeReport& report);
   // Lets the stripes go on, if they can.
   void Advance();
-  // Gives the digest that a majority computed for a version, if that is known.
-  using Truth = std::function<std::optional<Digest>(VersionNumber version)>;
+  // Gives what a majority computed for a version, if that is known.
+  using Truth = std::function<std::optional<Attestation>(VersionNumber version)>;
   void Compare(const Truth& truth);
   // If a version was wrong here, it is returned, and the stripes rebuild the model.
   std::optional<Version> RebuildIfWrong();
@@ -45,14 +46,15 @@ class Lockstep {
   // Whether a version has differed from a majority's, until RebuildIfWrong.
   [[nodiscard]] bool wrong() const { return wrong_.has_value(); }
   // What the stripes computed for a recent version.
-  [[nodiscard]] std::optional<Digest> DigestOf(VersionNumber version) const;
+  [[nodiscard]] std::optional<Attestation> Computed(VersionNumber version) const;
   // The recent versions from `first` on that a match has shown to be right.
-  [[nodiscard]] std::vector<Version> Matched(std::uint64_t first) const;
+  [[nodiscard]] std::vector<Attestation> Matched(std::uint64_t first) const;
 
  private:
   struct Position {
     std::optional<VersionNumber> version;
     std::vector<Digest> shard_digests;
+    std::vector<Digest> momentum_digests;
     std::optional<VersionNumber> next_move;
     VersionNumber loaded = 0;
     bool kept = false;
@@ -66,9 +68,12 @@ class Lockstep {
   std::optional<VersionNumber> target_;
   std::optional<Version> applied_;
 
-  std::map<std::uint64_t, Digest> recent_digests_;
+  std::map<std::uint64_t, Attestation> recent_digests_;
   VersionNumber loaded_ = 0;  // The newest checkpoint that any stripe of `applied` was built from.
   std::optional<VersionNumber> matched_;
+  // The first version whose momentum has matched. A step can erase an error in the momentum, so
+  // this says nothing of the earlier ones.
+  std::optional<VersionNumber> momentum_matched_;
   std::optional<Version> wrong_;
   std::optional<VersionNumber> last_wrong_;  // Until a version as new has matched.
   std::uint64_t rebuilds_ = 0;

@@ -64,13 +64,13 @@ std::optional<bool> SiteClaims::Judge(const Version& version) {
     if (added) ticket->second = agreement_.Confirm();
     return agreement_.Confirmed(ticket->second) ? std::optional(false) : std::nullopt;
   }
-  const Result<std::optional<Digest>> digest = ledger.FindAttested(version.number);
-  if (!digest.ok()) return std::nullopt;
-  if (*digest) return *digest == version.digest;
+  const Result<std::optional<Attestation>> attested = ledger.FindAttested(version.number);
+  if (!attested.ok()) return std::nullopt;
+  if (const std::optional<Attestation>& right = *attested) return right->version == version;
   if (!lockstep_.sound() || lockstep_.applied().value().number < version.number)
     return std::nullopt;
   // Versions from before digests were recorded can't be told apart.
-  return lockstep_.DigestOf(version.number).value_or(version.digest) == version.digest;
+  return lockstep_.Computed(version.number).value_or(Attestation{version}).version == version;
 }
 
 }  // namespace headwater

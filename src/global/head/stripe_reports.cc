@@ -1,6 +1,7 @@
 #include "global/head/stripe_reports.h"
 
 #include "base/convert.h"
+#include "base/digest.h"
 #include "ledger/parts.h"
 
 namespace headwater {
@@ -77,15 +78,18 @@ bool StripeReports::LostKept(VersionNumber version) const {
   });
 }
 
-std::optional<std::vector<Digest>> StripeReports::Outcome(const proto::Errand& errand) const {
+std::optional<Attestation> StripeReports::Outcome(const proto::Errand& errand) const {
+  std::vector<Digest> momentum;
   std::vector<Digest> digests;
   for (const Report& report : reports_) {
     const auto done =
         std::ranges::find(report.errands_done(), errand.serial(), &proto::ErrandDone::serial);
     if (done == report.errands_done().end()) return std::nullopt;
     for (const proto::Digest& digest : done->shard_digests()) digests.push_back(FromProto(digest));
+    for (const proto::Digest& digest : done->momentum_digests())
+      momentum.push_back(FromProto(digest));
   }
-  return digests;
+  return Attestation{{errand.version(), DigestOfParts(digests)}, DigestOfParts(momentum)};
 }
 
 void StripeReports::DescribeKept(proto::Report& report) const {

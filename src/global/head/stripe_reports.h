@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "headwater/types.h"
+#include "ledger/attestation.h"
 #include "proto/stripe.pb.h"
 
 namespace headwater {
@@ -31,8 +32,8 @@ class StripeReports {
   [[nodiscard]] bool LackKept(VersionNumber version) const;
   // Whether one lacks it, and can get it only from another hub.
   [[nodiscard]] bool LostKept(VersionNumber version) const;
-  // Once all have done it, the digests of the shards that they read.
-  [[nodiscard]] std::optional<std::vector<Digest>> Outcome(const proto::Errand& errand) const;
+  // Once all have done it, the digests of what they read.
+  [[nodiscard]] std::optional<Attestation> Outcome(const proto::Errand& errand) const;
   // Adds the kept versions that every stripe has stored, and that the ledger has no payload for.
   void DescribeKept(proto::Report& report) const;
   [[nodiscard]] bool disk_failing() const;

@@ -384,19 +384,19 @@ std::optional<proto::Manifest> Coordinator::BeginRestore(Instant now) {
 }
 
 // It is the digest under which those hubs already serve the version.
-std::optional<Version> Coordinator::DigestOfTheFew(Instant now) const {
+std::optional<Attestation> Coordinator::DigestOfTheFew(Instant now) const {
   if (!awaits_digest() || now < restore_began_ + kWaitForDigest) return std::nullopt;
   const std::uint64_t newest = ledger_.version().value();
   const auto is_near = [newest](const proto::Report& report) {
     return report.applied().number() + kMostVersionsToWaitFor >= newest;
   };
   if (roster_.MajorityHas(is_near)) return std::nullopt;
-  std::optional<Version> found;
+  std::optional<Attestation> found;
   for (const RegionId region : roster_.live_regions()) {
     const proto::Report& report = roster_.report(region);
     if (!report.current() || report.applied().number() != newest) continue;
-    if (found && found != FromProto(report.applied())) return std::nullopt;
-    found = FromProto(report.applied());
+    if (found && found->Contradicts(AttestationOf(report.applied()))) return std::nullopt;
+    found = AttestationOf(report.applied());
   }
   return found;
 }

@@ -61,11 +61,11 @@ class Coordinator {
   }
 
   [[nodiscard]] Ballot ballot() const { return ballot_; }
-  [[nodiscard]] const std::optional<Version>& agreed() const { return roster_.agreed(); }
+  [[nodiscard]] const std::optional<Attestation>& agreed() const { return roster_.agreed(); }
   // Whether versions wait for the ledger to record the newest one's digest.
   [[nodiscard]] bool awaits_digest() const { return restore_ == RestoreStage::kAwaitsDigest; }
   // That digest by the hubs that have it, if a majority is too far behind to be waited for.
-  [[nodiscard]] std::optional<Version> DigestOfTheFew(Instant now) const;
+  [[nodiscard]] std::optional<Attestation> DigestOfTheFew(Instant now) const;
 
  private:
   enum class RestoreStage { kNone, kAwaitsDigest, kProposed };

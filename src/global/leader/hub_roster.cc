@@ -64,7 +64,8 @@ bool HubRoster::Take(RegionId region, const proto::Report& report, Instant now) 
                      member.step_s[0] > 0 ? member.step_s[0] : kUnknownStepS};
     member.tokens_per_s = {static_cast<double>(delta.tokens()) / seconds, member.tokens_per_s[0]};
   }
-  if (report.has_applied() && report.voting()) CompareDigests(region, FromProto(report.applied()));
+  if (report.has_applied() && report.voting())
+    CompareDigests(region, AttestationOf(report.applied()));
   return !same_process;
 }
 
@@ -141,13 +142,19 @@ HubFacts HubRoster::facts(RegionId region) const {
           .has_work = said.has_open_base()};
 }
 
-void HubRoster::CompareDigests(RegionId region, const Version& applied) {
-  if (agreed_ && applied.number <= agreed_->number) return;
-  auto& by_region = digests_[applied.number];
-  by_region[region] = applied.digest;
-  const auto alike = std::ranges::count_if(
-      by_region, [&](const auto& entry) { return entry.second == applied.digest; });
-  if (static_cast<std::size_t>(alike) > replicas_.size() / 2) agreed_ = applied;
+void HubRoster::CompareDigests(RegionId region, const Attestation& applied) {
+  if (agreed_ && applied.version.number <= agreed_->version.number) return;
+  auto& by_region = digests_[applied.version.number];
+  by_region[region] = applied;
+  std::size_t in_weights = 0;
+  std::size_t in_both = 0;
+  for (const auto& [voter, computed] : by_region) {
+    if (computed.version != applied.version) continue;
+    ++in_weights;
+    if (computed.momentum == applied.momentum) ++in_both;
+  }
+  const std::size_t half = replicas_.size() / 2;
+  if (in_weights > half) agreed_ = in_both > half ? applied : Attestation{applied.version};
   if (digests_.size() > kDigestsKept) digests_.erase(digests_.begin());
 }
 

@@ -10,6 +10,7 @@
 #include "base/awake_clock.h"
 #include "config/config.h"
 #include "global/leader/hub_facts.h"
+#include "ledger/attestation.h"
 #include "proto/global.pb.h"
 
 namespace headwater {
@@ -49,8 +50,9 @@ class HubRoster {
 
   // What the hub says of itself. The leader adds what depends on the ledger.
   [[nodiscard]] HubFacts facts(RegionId region) const;
-  // The newest version whose digest a majority of replicas computed alike.
-  [[nodiscard]] const std::optional<Version>& agreed() const { return agreed_; }
+  // The newest version whose digest a majority of replicas computed alike. It has the momentum's
+  // too, if a majority agrees on that as well.
+  [[nodiscard]] const std::optional<Attestation>& agreed() const { return agreed_; }
 
  private:
   struct Member {
@@ -66,7 +68,7 @@ class HubRoster {
 
   [[nodiscard]] bool heard(RegionId region) const;
   [[nodiscard]] bool removed(RegionId region) const { return config_.regions[region].removed; }
-  void CompareDigests(RegionId region, const Version& applied);
+  void CompareDigests(RegionId region, const Attestation& applied);
 
   const ClusterConfig& config_;
   std::vector<RegionId> replicas_;
@@ -76,8 +78,8 @@ class HubRoster {
   Instant started_at_;
   Instant now_;
   AwakeClock clock_;
-  std::map<std::uint64_t, std::map<RegionId, Digest>> digests_;  // By version.
-  std::optional<Version> agreed_;
+  std::map<std::uint64_t, std::map<RegionId, Attestation>> digests_;  // By version.
+  std::optional<Attestation> agreed_;
 };
 
 }  // namespace headwater

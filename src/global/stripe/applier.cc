@@ -85,6 +85,8 @@ void Applier::Describe(proto::StripeReport& report) {
   }
   if (!held_ || std::exchange(reported_, true)) return;
   for (const Digest& digest : held_->shard_digests) *report.add_shard_digests() = ToProto(digest);
+  for (const Digest& digest : held_->momentum_digests)
+    *report.add_momentum_digests() = ToProto(digest);
 }
 
 void Applier::ListInUse(std::vector<Digest>& names) {
@@ -115,12 +117,14 @@ void Applier::Move(const PayloadId& payload) {
   const auto intact = std::make_shared<bool>(true);
   context_.jobs.Run(
       Queue::kModel,
-      [this, payload, intact, origin, layout = context_.book.layout(),
+      [this, payload, intact, origin,
+       sealed = FromProto(archive_.Sealed(payload.name).value().digest()),
+       layout = context_.book.layout(),
        rule = context_.book.Rule(payload.version)]() -> Result<Checkpointer::Held> {
-        *intact = !IsStep(payload) || model_.Intact();
         origin_.reset();
+        HW_TRY(Take(payload, sealed, layout, rule));
+        *intact = model_.version().has_value();
         if (!*intact) return Checkpointer::Held();
-        HW_TRY(Take(payload, layout, rule));
         origin_ = origin;
         return Checkpointer::Held{payload.version, model_.shard_digests(),
                                   model_.momentum_digests()};
@@ -150,24 +154,24 @@ void Applier::Move(const PayloadId& payload) {
       });
 }
 
-Status Applier::Take(const PayloadId& payload, std::shared_ptr<const Layout> layout,
-                     const proto::OuterRule& rule) {
+Status Applier::Take(const PayloadId& payload, const Digest& sealed,
+                     std::shared_ptr<const Layout> layout, const proto::OuterRule& rule) {
   if (!IsStep(payload)) {
     bool readable = true;
-    Status loaded =
-        model_.Load(std::move(layout), payload.version, [&](std::uint32_t shard) -> Result<Blob> {
-          Result<Bytes> bytes = archive_.store().Get(payload.name, shard);
-          readable = bytes.ok();
-          HW_TRY(bytes);
-          return MakeBlob(*std::move(bytes));
-        });
-    if (loaded.ok() || !readable) return loaded;
+    const auto read = [&](std::uint32_t shard) -> Result<Blob> {
+      Result<Bytes> bytes = archive_.store().Get(payload.name, shard);
+      readable = bytes.ok();
+      HW_TRY(bytes);
+      return MakeBlob(*std::move(bytes));
+    };
+    Status loaded = model_.Load(std::move(layout), payload.version, read, sealed);
+    if (loaded.ok() || !readable || loaded.error().code == ErrorCode::kUnavailable) return loaded;
     return Error{ErrorCode::kInvalid, loaded.error().message};
   }
   // All of a step is read first, so that a bad shard leaves the model as it was.
   const Result<Shards> step = ReadPayload(archive_.store(), payload);
   HW_TRY(step);
-  model_.Apply(*step, rule);
+  model_.Apply(*step, rule, sealed);
   return {};
 }
 

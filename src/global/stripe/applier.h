@@ -55,8 +55,8 @@ class Applier {
   [[nodiscard]] bool KeptFits() const;
   void MindKept(const proto::Course& course);
   void Move(const PayloadId& payload);
-  // For a job.
-  Status Take(const PayloadId& payload, std::shared_ptr<const Layout> layout,
+  // For a job. A step that finds a flipped bit succeeds, and leaves the model with no version.
+  Status Take(const PayloadId& payload, const Digest& sealed, std::shared_ptr<const Layout> layout,
               const proto::OuterRule& rule);
   void Reload(std::uint64_t version);
   void Distrust(std::uint64_t trusted_through);

@@ -6,6 +6,7 @@
 
 #include "base/convert.h"
 #include "base/digest.h"
+#include "base/try.h"
 
 namespace headwater {
 namespace {
@@ -105,7 +106,8 @@ void Archive::Advance() {
   }
 }
 
-void Archive::Add(const PayloadId& id, std::uint32_t shard, Blob bytes, Source source) {
+void Archive::Add(const PayloadId& id, std::uint32_t shard, Blob bytes, Source source,
+                  std::function<bool(ByteView)> still_right) {
   if (shard >= id.shards || id.shards > kMostShards) return;
   std::uint64_t values = 0;
   if (source == Source::kOwner) {
@@ -125,11 +127,15 @@ void Archive::Add(const PayloadId& id, std::uint32_t shard, Blob bytes, Source s
 
   context_.jobs.Run(
       QueueOf(id),
-      [&store = store_, id, shard, bytes, values]() -> Status {
+      [&store = store_, id, shard, bytes, values,
+       still_right = std::move(still_right)]() -> Status {
         if (values > 0) {
           if (const auto checked = Inspect(*bytes, values); !checked.ok()) return checked.error();
         }
-        return store.Put(id, shard, *bytes);
+        HW_TRY(store.Put(id, shard, *bytes));
+        if (!still_right || still_right(*bytes)) return {};
+        store.Remove(id.name);  // Its seal may be the next job.
+        return Error{ErrorCode::kCorrupt, "it changed in this machine's memory"};
       },
       [this, name = id.name, generation = entry.generation, shard, bytes,
        source](const Status& status) {

@@ -54,7 +54,9 @@ class Archive {
 
   // Writes the shard, and seals the payload once it is whole. If the disk fails, what is not
   // durable is dropped, to be fetched again. So is an owner's slice while the disk is far behind.
-  void Add(const PayloadId& id, std::uint32_t shard, Blob bytes, Source source);
+  // A job asks `still_right` after the write, so that no checksum comes to cover a flipped bit.
+  void Add(const PayloadId& id, std::uint32_t shard, Blob bytes, Source source,
+           std::function<bool(ByteView)> still_right = nullptr);
   void AddAll(const PayloadId& id, const Shards& payload);
   void Drop(const Digest& name);
   // The same, unless it is damaged or has become whole: its good shards may be the last ones

@@ -3,18 +3,10 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/digest.h"
-
 namespace headwater {
 namespace {
 
 constexpr Duration kRestAfterFailure = std::chrono::seconds(1);
-
-bool Fits(const Checkpointer::Held& held, std::uint32_t shard, ByteView both) {
-  return held.shard_digests.empty() ||
-         (DigestOfWeights(both) == held.shard_digests[shard] &&
-          DigestOf(both.last(both.size() / 2)) == held.momentum_digests[shard]);
-}
 
 }  // namespace
 
@@ -85,39 +77,55 @@ void Checkpointer::Begin(const Held& due, bool from_memory) {
   WriteFrom(0);
 }
 
-void Checkpointer::WriteFrom(std::uint32_t first) {
+void Checkpointer::WriteFrom(std::uint32_t first, std::vector<BothDigests> expected) {
+  const Held& held = writing_->held;
+  for (std::size_t shard = first; shard < held.shard_digests.size(); ++shard)
+    expected.push_back({held.shard_digests[shard], held.momentum_digests[shard]});
   source_.Read(writing_->recipe, first, Vectors::kBoth,
-               [this, writing = writing_, first](const Result<Shards>& shards) {
+               [this, writing = writing_, first,
+                expected = std::move(expected)](const Result<Shards>& shards) {
                  if (writing != writing_) return;
-                 shards.ok() ? Check(first, *shards) : GiveUp();
+                 shards.ok() ? Check(first, *shards, expected) : GiveUp();
                });
 }
 
 // The check waits behind the earlier shards' writes, so that only two reads are ever in memory.
-void Checkpointer::Check(std::uint32_t first, const Shards& shards) {
+void Checkpointer::Check(std::uint32_t first, const Shards& shards,
+                         const std::vector<BothDigests>& expected) {
   context_.jobs.Run(
       Queue::kCheckpoints,
-      [writing = writing_, first, shards] {
-        std::uint32_t shard = first;
-        return std::ranges::all_of(
-            shards, [&](const Blob& both) { return Fits(writing->held, shard++, *both); });
+      [shards] {
+        std::vector<BothDigests> found;
+        for (const Blob& both : shards) found.push_back(DigestsOfHalves(*both));
+        return found;
       },
-      [this, writing = writing_, first, shards](bool same) {
+      [this, writing = writing_, first, shards, expected](const std::vector<BothDigests>& found) {
         if (writing != writing_) return;
-        const PayloadId& id = writing->id;
-        if (!same) {
-          context_.log.error("the disk gives other values for version {} than the hub computed",
-                             id.version);
-          distrusts_disk_ = true;
-        }
-        // The archive drops a payload that the disk refuses a part of.
-        if (!same || (first > 0 && archive_.Find(id.name) == nullptr)) return GiveUp();
-        std::uint32_t next = first;
-        for (const Blob& bytes : shards) archive_.Add(id, next++, bytes, Archive::Source::kVouched);
-        if (next < id.shards) return WriteFrom(next);
-        writing_.reset();
-        context_.wake();
+        if (expected.empty()) return WriteFrom(first, found);
+        if (std::ranges::equal(found, std::span(expected).first(found.size())))
+          return Write(first, shards, found);
+        context_.log.error("two computations of version {} gave different values. Check the memory",
+                           writing->id.version);
+        distrusts_disk_ = !writing->held.shard_digests.empty();
+        GiveUp();
       });
+}
+
+void Checkpointer::Write(std::uint32_t first, const Shards& shards,
+                         const std::vector<BothDigests>& digests) {
+  const PayloadId id = writing_->id;
+  // The archive drops a payload that the disk refuses a part of.
+  if (first > 0 && archive_.Find(id.name) == nullptr) return GiveUp();
+  std::uint32_t next = first;
+  for (const Blob& bytes : shards) {
+    const auto still_right = [right = digests[next - first]](ByteView both) {
+      return DigestsOfHalves(both) == right;
+    };
+    archive_.Add(id, next++, bytes, Archive::Source::kVouched, still_right);
+  }
+  if (next < id.shards) return WriteFrom(next);
+  writing_.reset();
+  context_.wake();
 }
 
 void Checkpointer::GiveUp() {

@@ -17,7 +17,7 @@ class Checkpointer {
  public:
   struct Held {
     std::uint64_t version = 0;
-    // Empty for an older version that is to be kept. A majority's copies must then be alike.
+    // Empty for an older version that is to be kept. Each shard is then made twice.
     std::vector<Digest> shard_digests;
     std::vector<Digest> momentum_digests;
   };
@@ -48,8 +48,10 @@ class Checkpointer {
   [[nodiscard]] bool HasWhole(std::uint64_t first, std::uint64_t last) const;
   [[nodiscard]] bool AwaitsSeal() const;
   void Begin(const Held& due, bool from_memory);
-  void WriteFrom(std::uint32_t first);
-  void Check(std::uint32_t first, const Shards& shards);
+  // `expected` begins with that shard. If it is empty, a first read gives it.
+  void WriteFrom(std::uint32_t first, std::vector<BothDigests> expected = {});
+  void Check(std::uint32_t first, const Shards& shards, const std::vector<BothDigests>& expected);
+  void Write(std::uint32_t first, const Shards& shards, const std::vector<BothDigests>& digests);
   void GiveUp();
 
   const StripeContext& context_;

@@ -3,12 +3,17 @@
 #include <algorithm>
 
 #include "base/convert.h"
+#include "base/digest.h"
 #include "base/try.h"
 
 namespace headwater {
 namespace {
 
 constexpr Duration kReadAgain = std::chrono::seconds(1);
+
+bool HasRead(std::span<const Digest> shard_digests, const Archive::Entry& entry) {
+  return DigestOfParts(shard_digests) == entry.sealed.value().digest;
+}
 
 }  // namespace
 
@@ -32,7 +37,10 @@ const Archive::Entry* Errands::Checkpoint(const State& state) const {
 void Errands::Read(State& state) {
   const Archive::Entry* entry = Checkpoint(state);
   if (entry == nullptr || state.busy || context_.now() < state.read_at) return;
-  if (state.generation != entry->generation)
+  // A bit that flips in what was read must not condemn the checkpoint.
+  const bool misread =
+      state.shard_digests.size() == entry->id.shards && !HasRead(state.shard_digests, *entry);
+  if (state.generation != entry->generation || misread)
     state = {.errand = state.errand, .generation = entry->generation};
   const auto shard = static_cast<std::uint32_t>(state.shard_digests.size());
   if (shard == entry->id.shards) return;
@@ -52,14 +60,17 @@ void Errands::Read(State& state) {
   }
   context_.jobs.Run(
       Queue::kCheckpoints,
-      [&store, name = entry->id.name, shard]() -> Result<Digest> {
+      [&store, name = entry->id.name, shard]() -> Result<std::pair<Digest, BothDigests>> {
         const Result<Bytes> both = store.Get(name, shard);
         HW_TRY(both);
-        return DigestOfWeights(*both);
+        const BothDigests halves = DigestsOfHalves(*both);
+        return std::pair(DigestOf(*both), halves);
       },
-      [this, serial](const Result<Digest>& digest) {
-        if (State* going = OnRead(serial, digest.ok() ? Status() : digest.error()))
-          going->shard_digests.push_back(*digest);
+      [this, serial](const Result<std::pair<Digest, BothDigests>>& digests) {
+        if (State* going = OnRead(serial, digests.ok() ? Status() : digests.error())) {
+          going->shard_digests.push_back(digests->first);
+          going->halves.push_back(digests->second);
+        }
       });
 }
 
@@ -86,12 +97,15 @@ void Errands::Describe(proto::StripeReport& report) const {
   for (const auto& [serial, state] : states_) {
     const Archive::Entry* entry = Checkpoint(state);
     const bool read = entry != nullptr && entry->generation == state.generation &&
-                      state.shard_digests.size() == entry->id.shards;
+                      HasRead(state.shard_digests, *entry);
     const bool kept = state.errand.read() ? read : chain_.Rebuilds(state.errand.version());
     if (!kept && !state.errand.set_aside()) continue;
     proto::ErrandDone& done = *report.add_errands_done();
     done.set_serial(serial);
-    for (const Digest& digest : state.shard_digests) *done.add_shard_digests() = ToProto(digest);
+    for (const BothDigests& halves : state.halves) {
+      *done.add_shard_digests() = ToProto(halves.weights);
+      *done.add_momentum_digests() = ToProto(halves.momentum);
+    }
   }
 }
 

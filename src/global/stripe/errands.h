@@ -27,7 +27,9 @@ class Errands {
     std::uint64_t generation = 0;  // Of the archive's entry that is being read.
     std::uint64_t from = 0;
     bool scrubbed = false;
-    std::vector<Digest> shard_digests;  // Of the weights, which are read once it is scrubbed.
+    // Of each shard, and of its halves. They are read once it is scrubbed.
+    std::vector<Digest> shard_digests;
+    std::vector<BothDigests> halves;
     bool busy = false;
     Instant read_at;
   };

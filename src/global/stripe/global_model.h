@@ -46,16 +46,32 @@ void ApplyStep(std::span<const float> step, const proto::OuterRule& rule, std::s
 void ApplySlice(const TiledRun& slice, std::size_t tile, const proto::OuterRule& rule, bool buffers,
                 std::span<float> momentum, std::span<float> weights);
 
+// Of some values' G and M.
+struct BothDigests {
+  Digest weights;
+  Digest momentum;
+
+  friend bool operator==(const BothDigests&, const BothDigests&) = default;
+};
+// Of a checkpoint's shard.
+BothDigests DigestsOfHalves(ByteView both);
+
+// A bit may flip in memory at any moment. So values stay under one digest until another covers
+// them, and each step is computed twice. A Load or Apply that finds a flip leaves no version.
 class GlobalModel {
  public:
   using ShardSource = std::function<Result<Blob>(std::uint32_t shard)>;
 
   // Takes `version` from a checkpoint, or from version 0's payload, one shard at a time. If a shard
-  // can't be had or its size is wrong, it fails and the model has no version.
-  Status Load(std::shared_ptr<const Layout> layout, std::uint64_t version, const ShardSource& read);
-  Status Load(std::shared_ptr<const Layout> layout, std::uint64_t version, const Shards& payload);
-  // Makes the next version. `step` must be the payload of a manifest.
-  void Apply(const Shards& step, const proto::OuterRule& rule);
+  // can't be had or its size is wrong, it fails and the model has no version. After a flip it fails
+  // with kUnavailable. `sealed` is the digest that the payload has on the disk.
+  Status Load(std::shared_ptr<const Layout> layout, std::uint64_t version, const ShardSource& read,
+              const std::optional<Digest>& sealed = std::nullopt);
+  Status Load(std::shared_ptr<const Layout> layout, std::uint64_t version, const Shards& payload,
+              const std::optional<Digest>& sealed = std::nullopt);
+  // Makes the next version, or returns false after a flip. `step` must be a manifest's payload.
+  bool Apply(const Shards& step, const proto::OuterRule& rule,
+             const std::optional<Digest>& sealed = std::nullopt);
 
   // Whether memory still holds what the last Load or Apply left there.
   [[nodiscard]] bool Intact() const;
@@ -76,8 +92,8 @@ class GlobalModel {
   [[nodiscard]] double MovedWithoutMomentum(const Range& range) const;
 
  private:
-  // The weights are now those of `version`.
-  void Become(std::uint64_t version);
+  // Takes `version` if the values are those of `tile_digests_`.
+  [[nodiscard]] bool Become(std::uint64_t version);
   void NoteMove(const Range& tile, std::span<float> before);
   [[nodiscard]] std::vector<Digest> ShardDigests(const Floats& values) const;
 
@@ -85,6 +101,7 @@ class GlobalModel {
   std::optional<Version> version_;
   std::vector<Digest> shard_digests_;
   std::vector<Digest> momentum_digests_;
+  std::vector<std::vector<BothDigests>> tile_digests_;  // By shard.
   Floats weights_;
   Floats momentum_;
   bool had_momentum_ = true;               // The last step.

@@ -267,6 +267,7 @@ void Stripe::Send(proto::StripeReport report) {
   reported_ = std::move(report);
   reported_.clear_done();
   reported_.clear_shard_digests();
+  reported_.clear_momentum_digests();
 }
 
 }  // namespace headwater

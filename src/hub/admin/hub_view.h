@@ -42,7 +42,7 @@ class HubView {
   // As Ledger::TensorsToExport. Only for a hub that has a version.
   virtual Result<std::vector<TensorSpec>> Tensors() = 0;
   // As Head::VersionAt.
-  virtual Result<Version> VersionAt(std::uint64_t number) = 0;
+  virtual Result<proto::Version> VersionAt(std::uint64_t number) = 0;
   // Passes `wish` on first, if there is one.
   virtual Result<proto::History> History(const std::optional<proto::Wish>& wish) = 0;
   virtual Result<proto::DataAnswer> Data(const proto::DataQuery& query) = 0;

@@ -325,6 +325,11 @@ class Conversation {
 
   Result<proto::Answer> Model(const Result<Version>& version) {
     HW_TRY(version);
+    return Model(ToProto(*version));
+  }
+
+  Result<proto::Answer> Model(const Result<proto::Version>& version) {
+    HW_TRY(version);
     const std::vector<std::string> addresses = stripe_.addresses();
     if (addresses.size() != config_.stripes) {
       return Error{ErrorCode::kUnavailable, "the hub is waiting for its stripes"};
@@ -332,7 +337,7 @@ class Conversation {
     const auto tensors = hub_->Tensors();
     HW_TRY(tensors);
     proto::Answer answer;
-    *answer.mutable_model()->mutable_version() = ToProto(*version);
+    *answer.mutable_model()->mutable_version() = *version;
     *answer.mutable_model()->mutable_spec() = ToProto(*tensors);
     answer.mutable_model()->mutable_stripe_addresses()->Assign(addresses.begin(), addresses.end());
     return answer;
