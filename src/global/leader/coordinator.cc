@@ -67,6 +67,7 @@ Coordinator::Effects Coordinator::Advance(bool can_propose, Instant now) {
     ++revision_;
   }
   if (!ledger_.version()) {
+    closing_ = Closing::kNotDue;
     if (can_propose && first_.Review(roster_, now)) ++revision_;
   } else if (roster_.settled()) {
     RetireChosenCuts(now);
