@@ -13,15 +13,17 @@ shortest_s=${REQUEUE_AFTER_S:-600}
 margin_s=20
 # By itself, torchrun kills its ranks 30 s after SIGTERM. Slurm's limits are to decide that.
 export TORCH_ELASTIC_SHUTDOWN_TIMEOUT=${TORCH_ELASTIC_SHUTDOWN_TIMEOUT:-86400}
+# The number of an array's last task would name all of its tasks.
+job=${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}${SLURM_ARRAY_TASK_ID:+_$SLURM_ARRAY_TASK_ID}
 
 # A time of this job, in seconds since 1970, or a word if the job has no such time.
 time_of() {
-  until SLURM_TIME_FORMAT=%s squeue --noheader --jobs="$SLURM_JOB_ID" --Format="$1:"; do sleep 5; done
+  until SLURM_TIME_FORMAT=%s squeue --noheader --jobs="$job" --Format="$1:"; do sleep 5; done
 }
 
 # SIGTERM reaches the command, and not this script. It then has time to hand in its last work.
 out_of_time=false
-trap 'out_of_time=true; scancel --signal=TERM "$SLURM_JOB_ID"' USR1
+trap 'out_of_time=true; scancel --signal=TERM "$job"' USR1
 
 srun --kill-on-bad-exit=1 "$@" &
 step=$!
@@ -34,6 +36,6 @@ done
 
 # A preemption's grace time begins with SIGTERM too, and a command that obeys it seems to be finished.
 if $out_of_time || ((code != 0 && SECONDS >= shortest_s)) || [[ $(time_of PreemptTime) =~ ^[0-9] ]]; then
-  until scontrol requeue "$SLURM_JOB_ID"; do sleep 5; done
+  until scontrol requeue "$job"; do sleep 5; done
 fi
 exit "$code"

@@ -10,6 +10,8 @@
 
 **A worry that was wrong.** If that time outlasted the new start, a finished job would run for ever. Slurm 22.05 clears it, and the test shows that.
 
+**What a test of the fix found.** The number of an array's last task names the whole array, so its preemption queued all tasks again. The script now names the task.
+
 **Tests.** `test_a_preempted_hub_stops_cleanly_and_is_queued_again` and `test_a_preempted_job_runs_again_and_ends_once_it_has_finished`, on a real Slurm.
 
 **Cost.** A job that really finishes during its grace time starts once more.

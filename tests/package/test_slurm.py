@@ -4,6 +4,7 @@ import os
 import re
 import socket
 import subprocess
+import time
 from contextlib import ExitStack
 
 import pytest
@@ -18,9 +19,10 @@ AuthType=auth/none
 CredType=cred/none
 MailProg=/bin/true
 ProctrackType=proctrack/linuxproc
-SelectType=select/linear
+SelectType=select/cons_tres
+SelectTypeParameters=CR_CPU
 SlurmdParameters=config_overrides
-SchedulerParameters=sched_interval=1,batch_sched_delay=0
+SchedulerParameters=sched_interval=1,batch_sched_delay=0,preempt_youngest_first
 MessageTimeout=60
 KillWait=2
 StateSaveLocation={home}/state
@@ -29,7 +31,7 @@ SlurmctldPidFile={home}/controller.pid
 SlurmdPidFile={home}/node.pid
 PreemptType=preempt/partition_prio
 PreemptMode=REQUEUE
-NodeName=only NodeAddr=127.0.0.1 CPUs=1
+NodeName=only NodeAddr=127.0.0.1 CPUs=2
 PartitionName=usual Nodes=only Default=YES PriorityTier=1 GraceTime=600
 PartitionName=urgent Nodes=only PriorityTier=2
 """
@@ -67,10 +69,12 @@ class Slurm:
         command = [*self._inside, *words]
         return subprocess.run(command, cwd=self.home, stdout=subprocess.PIPE, text=True).stdout
 
-    def run(self, *command):
+    def run(self, *command, options=()):
         """Returns the job, once its command has printed something."""
         log = self.home / "job.log"
-        job = self.call("sbatch", "--parsable", "--time=60", f"--output={log}", SCRIPT, *command)
+        job = self.call(
+            "sbatch", "--parsable", "--time=60", *options, f"--output={log}", SCRIPT, *command
+        )
         eventually(lambda: log.exists() and log.read_text())
         return job.strip()
 
@@ -84,8 +88,8 @@ class Slurm:
 
         return eventually(fate, 240)
 
-    def preempt(self):
-        self.call("sbatch", "--partition=urgent", "--wrap=true")
+    def preempt(self, cores=2):
+        self.call("sbatch", "--partition=urgent", f"--cpus-per-task={cores}", "--wrap=true")
 
 
 @pytest.fixture
@@ -112,6 +116,18 @@ def test_a_preempted_job_runs_again_and_ends_once_it_has_finished(slurm):
     slurm.call("scontrol", "update", f"JobId={job}", "StartTime=now")
     eventually(lambda: slurm.fate_of(job) != ("PENDING", 1), 240)
     assert slurm.fate_of(job) == ("COMPLETED", 1)
+
+
+def test_the_preemption_of_an_arrays_last_task_leaves_its_other_task_running(slurm):
+    loop = "trap 'exit 0' TERM; echo training $SLURM_ARRAY_TASK_ID; sleep 600 & wait"
+    job = slurm.run("sh", "-c", loop, options=["--array=0-1%1"])
+    began = time.time()
+    eventually(lambda: time.time() > began + 1)  # Slurm tells the youngest by whole seconds.
+    slurm.call("scontrol", "update", f"JobId={job}", "ArrayTaskThrottle=2")
+    eventually(lambda: "training 1" in (slurm.home / "job.log").read_text())
+    slurm.preempt(cores=1)
+    assert slurm.fate_of(f"{job}_1") == ("PENDING", 1)
+    assert "JobState=RUNNING" in slurm.call("scontrol", "show", "job", f"{job}_0")
 
 
 def test_a_job_that_is_still_busy_at_its_time_limit_is_warned_and_queued_again(slurm):
