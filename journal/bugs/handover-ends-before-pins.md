@@ -8,6 +8,9 @@
 
 **Fix.** It stays until the spare says that its hub is [stocked](../nothing-owed.md), and no loan is open. A loan counts as progress for the stop's limit. It exits with 1 if the spare's disk keeps refusing writes.
 
+**What failed.** An independent test stopped the last region of a drained run, its worker first. No hub gets stocked without a leader, so the worker waited a minute and exited with 1.
+It now waits only if it reached a majority. The same test found that a stop which never offered its stripe didn't log that the disk is still needed.
+
 **Test.** `test_a_machine_may_be_wiped_as_soon_as_it_has_handed_its_stripe_over`. `headwater-sim --kind life` wipes a machine when it has exited, with fetches of up to 12 s.
 
 The test's first form slowed the spare's `fsync`, and passed without the fix too, since the spare queued all pins in memory. It now slows the reads of the stopping machine.

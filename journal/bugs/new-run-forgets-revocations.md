@@ -15,3 +15,5 @@ A line that fails its signature stops the hub. The chart also projects an option
 **Test.** `test_a_credential_of_the_old_run_works_unless_revoked_or_left_out` starts from a folder that knows of no revocation, and gives hubs no list. It failed with the cluster file's key alone, until backups held the list too.
 
 **Cost.** A cluster file has room for about 6,000 lines, and `init` refuses to take over more. Any member can now read the list, since any may make a backup.
+
+**What no fix can reach.** A backup of 0.3.0 and an old copy of the folder are the same bytes whether or not anyone was revoked in between. `init` says so when a backup lists no revocations.

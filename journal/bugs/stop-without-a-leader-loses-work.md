@@ -11,6 +11,8 @@ The head tells its workers whether it has any. A stop that SIGINT cuts short exi
 
 **What failed.** The first form marked the endings that lose work. The simulator found one that it missed within ten seeds: a stopping worker whose head had lost power, and which a new head then dialled.
 So the default was turned round.
+It also let a removed hub go after 4 s, on the guess that nobody would judge its work. An independent test lost a delta that way, since the others get the file later.
+Such a hub now waits too, unless the others refuse it. It still exits with 0 and a warning if it gives up, so that its service doesn't start it again.
 
 **Test.** Three tests of stops in `tests/cli/test_nothing_owed.py`. `headwater-sim --kind life` requires, through all its faults, that a process exits with 0 only if its hub's work was judged.
 A test in `test_stopping.py` had required the exit code 0 of a hub that dropped its work.

@@ -201,7 +201,9 @@ class Machine final : public Hub {
              std::ranges::count(mesh.unreachable, id) > std::ranges::count(mesh.relayed, id);
     });
     peers_->OnOtherReplicas(
-        {options_.CouldRecoverWith(in_reach), options_.CouldRecoverWith(mesh.voters)});
+        {options_.CouldRecoverWith(in_reach), options_.CouldRecoverWith(mesh.voters),
+         2 * (in_reach.size() + (config->voters().has(options_.self) ? 1 : 0)) <=
+             config->voters().size()});
     const std::optional<Ending> ending = host.Poll();
     return !ending && mesh.twin ? Ending{kTwin, Ending::Next::kExit} : ending;
   }

@@ -7,7 +7,7 @@ import pytest
 from backups import digest_of_export
 from command import BIN, eventually, objects, output, preloading
 from headwater_lab.running.ports import reserve_ports
-from hubs import SufferingHub
+from hubs import Hubs, SufferingHub
 from test_watching import get
 
 # A step fits, and a stripe's weights don't.
@@ -91,6 +91,34 @@ def test_a_stop_that_gets_no_leader_fails_only_if_it_has_work(tmp_path):
         assert "may be lost" in hub.log(0)
         hub.processes["east"].send_signal(signal.SIGCONT)
         hub.stop("east")
+
+
+def test_a_hub_that_is_removed_without_a_leader_waits_for_one(tmp_path):
+    with Hubs(tmp_path, "beat = 0.2", regions=["east", "north"], non_voters=["north"]) as hubs:
+        hubs.begin("north")
+        output("remove-region", hubs.folder, "--region=north")
+        hubs.processes["east"].send_signal(signal.SIGSTOP)
+        receipts = len(hubs.events("oslo", "receipt"))
+        eventually(lambda: len(hubs.events("oslo", "receipt")) > receipts + 100)
+        hubs.give("north")
+        north = hubs.processes["north"]
+        eventually(lambda: north.poll() is not None or "the stop waits" in hubs.log("north"))
+        hubs.processes["east"].send_signal(signal.SIGCONT)
+        assert north.wait(120) == 0
+        judged = (each for entry in objects("ledger", hubs.folder) for each in entry["judgements"])
+        assert receipted(hubs) <= {each["delta"] for each in judged if each["verdict"] == "applied"}
+
+
+@pytest.mark.parametrize("machine", [0, 1], ids=["head", "worker"])
+def test_a_drained_machine_that_can_hand_nothing_over_stops_and_says_so(tmp_path, machine):
+    with SufferingHub(tmp_path, stripes=2, spares=1) as hub:
+        hub.train()
+        output("drain", hub.folder)
+        hub.kill(*hub.machines("east"), *hub.machines("west"))
+        eventually(lambda: hub.status().get("leader", "unknown") is None)
+        hub.signal(machine, signal.SIGTERM)
+        assert hub.process(machine).wait(120) == 0, hub.log(machine)
+        assert "no spare has taken over" in hub.log(machine)
 
 
 def test_a_machine_with_a_new_disk_is_ready_only_once_that_has_the_run(tmp_path):

@@ -245,6 +245,7 @@ def test_a_backup_starts_no_run_in_the_folder_of_another(trunk, tmp_path):
 
 def test_regions_keep_their_budgets_and_every_other_difference_is_named(trunk, tmp_path):
     output("add-region", trunk.folder, "--region=west", "--budget-mbit-s=7")
+    trunk.logs("north", "'west' is added")
     back_up(trunk.folder, trunk.root / "backups")
 
     def init(name, *options):
@@ -254,6 +255,7 @@ def test_regions_keep_their_budgets_and_every_other_difference_is_named(trunk, t
 
     budgets, said = init("same")
     assert budgets == [7, 50, 1000]
+    assert "the backup lists no revocations" in said
     assert "other values of beat, replica of west, budget_mbit_s of lima;" in said
     budgets, said = init("given", "--budget-mbit-s=50")
     assert budgets == [50, 50, 50]

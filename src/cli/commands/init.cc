@@ -186,6 +186,12 @@ Status InitFromBackup(InitArguments arguments) {
     fmt::print("note: the earlier run had other values of {}; see {}\n", fmt::join(others, ", "),
                (cluster->dir / kFirstBackupFolder / kClusterFile).string());
   }
+  if (earlier && (*backup)->record.revocations().empty()) {
+    fmt::print(
+        "note: the backup lists no revocations, and one of 0.3.0 never does. If {} is an old copy, "
+        "revoke again whoever was revoked since\n",
+        earlier->dir.string());
+  }
   if (earlier) HW_TRY(TakeCredentials(*cluster, *earlier));
   HW_TRY(WriteNew(cluster->dir / kClusterFile, text, Readers::kAnyone));
   return MakeMissingCredentials(*cluster);

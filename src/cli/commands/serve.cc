@@ -220,7 +220,7 @@ void GiveBackLargeBuffers() {
 }
 
 Status Leave(Hub& hub, const ClusterConfig& config, const Signals& signals,
-             const MachineArguments& arguments) {
+             const MachineArguments& arguments, const std::function<bool()>& removed) {
   constexpr const char* kUnfinished =
       "stopping without waiting; work that is not yet in a version may be lost";
   const Instant began = Clock::now();
@@ -233,6 +233,11 @@ Status Leave(Hub& hub, const ClusterConfig& config, const Signals& signals,
     if (now >= began + kExplainStopAfter && !std::exchange(has_explained, true))
       spdlog::info(
           "the stop waits for the hub's last verdicts, or for a spare; SIGINT ends it now");
+    if (has_explained && removed()) {
+      if (const HubStatus status = hub.status(); !status.leader && !status.mesh.refused.empty())
+        return Error{ErrorCode::kRefused,
+                     fmt::format("the others refuse it, so it is {}", kUnfinished)};
+    }
     limit.Note(hub.motion(), now);
     if (now < (arguments.has_stop_s ? began + FromSeconds(arguments.stop_s) : limit.end()))
       continue;
@@ -337,7 +342,7 @@ Status Serve(const MachineArguments& arguments, const Signals& stop) {
     spdlog::info("stopping");
     // A stop that was asked for ends a drain, and a failure doesn't.
     if (!failed) DrainMark::Remove(runtime);
-    const Status left = Leave(**hub, cluster.config, stop, arguments);
+    const Status left = Leave(**hub, cluster.config, stop, arguments, removed);
     // A failure would have the service start a removed hub again.
     if (!left.ok() && removed()) spdlog::warn("{}", left.error().message);
     if (!left.ok() && !removed()) note(left.error());

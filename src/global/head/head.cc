@@ -171,7 +171,7 @@ void Head::Advance() {
     current_ = IsCurrent();
     Report();
     Restock();
-    departure_.Note(context_.now(), agreement_.leader().has_value(), agenda_.may_go(), Owes());
+    departure_.Note(context_.now(), agreement_.leader().has_value(), agenda_.may_go(), !at_rest());
   }
   SendOrders();
 }

@@ -92,7 +92,7 @@ class Head : private AgreementHost {
   // Gets the last delta judged, and gives up its shards and the lead. It can't be undone.
   void Leave();
   // Whether it has done so, or waiting longer won't help.
-  [[nodiscard]] bool left() const { return departure_.done(context_.now(), Owes()); }
+  [[nodiscard]] bool left() const { return departure_.done(context_.now(), !at_rest()); }
   [[nodiscard]] bool has_work() const { return contributor_->has_work(); }
   // Whether every disk of this shift has all that one before it may have had, pins included.
   [[nodiscard]] bool stocked() const { return restocking_.done() && history_.Lacking().empty(); }
@@ -171,8 +171,6 @@ class Head : private AgreementHost {
   [[nodiscard]] bool IsCurrent() const;
   [[nodiscard]] bool MayAskForGrant() const;
   [[nodiscard]] LedgerIndex WholeAt() const;
-  // The others judge nothing of a removed region.
-  [[nodiscard]] bool Owes() const { return !at_rest() && !config_.regions[self_].removed; }
   void Restock();
   proto::Report MakeReport();
   void Report();

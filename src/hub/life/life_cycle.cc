@@ -20,6 +20,11 @@ Status Unjudged(std::string_view cause) {
                            cause)};
 }
 
+LifeCycle::Log StillNeeds(const std::string& disk) {
+  return {spdlog::level::warn,
+          fmt::format("no spare has taken over, so the hub still needs {}", disk)};
+}
+
 }  // namespace
 
 LifeCycle::LifeCycle(Rules rules) : rules_(std::move(rules)), waiting_for_(kStarting) {}
@@ -155,6 +160,7 @@ LifeCycle::Effects LifeCycle::OnVacated(bool to_a_spare, Instant now) {
   lend_until_ = now + kLongestHandover;
   over_ = over_ || !to_a_spare;
   if (to_a_spare) WaitFor("it hands its stripe to a spare", effects);
+  if (!to_a_spare) effects.emplace_back(StillNeeds(rules_.disk));
   return effects;
 }
 
@@ -219,8 +225,7 @@ LifeCycle::Effects LifeCycle::HandOver(Lending lending, Instant now) {
   }
   if (now < lend_until_) return {};
   over_ = true;
-  return {Log{spdlog::level::warn,
-              fmt::format("no spare has taken over, so the hub still needs {}", rules_.disk)}};
+  return {StillNeeds(rules_.disk)};
 }
 
 std::string LifeCycle::waiting_for() const { return waiting_for_ == kSpare ? "" : waiting_for_; }

@@ -312,8 +312,11 @@ Lending Placement::LendingToHeir(bool loan_open) const {
   if (heir.cannot_store) return Lending::kInVain;
   if (loan_open) return Lending::kUnderWay;
   if (heir.stocked) return Lending::kDone;
-  // A new head that can't recover needs this machine back, and soon.
-  const bool can_work = stripe != 0 || heir.takes_over || heir.claim.value().incarnation != 0;
+  // No hub gets stocked without a leader, and a new head that can't recover needs this machine
+  // back.
+  const bool may_be_led = vacated_.value().incarnation != 0 && !replicas_.too_few;
+  const bool can_work =
+      (stripe != 0 && may_be_led) || heir.takes_over || heir.claim.value().incarnation != 0;
   return can_work && std::ranges::all_of(holders(), &std::optional<MachineId>::has_value)
              ? Lending::kOwed
              : Lending::kPossible;

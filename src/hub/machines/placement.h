@@ -38,6 +38,7 @@ struct OtherReplicas {
   bool in_reach = false;
   // Each says whether it votes only when it is dialled, so only a new head can go by this.
   bool voting = false;
+  bool too_few = false;  // For a majority, even with this region's own vote.
 };
 
 // A deterministic state machine. It keeps a region working, and never decides what is safe: two
