@@ -8,6 +8,9 @@
 
 **Fix.** It asks the hub for the file, along with the revocations. `init` takes removed regions from there too, so [an old copy of the folder](new-run-forgets-revocations.md) brings none back.
 
+**What failed.** The hub first gave the last text that it had taken anything from. An independent test changed a budget and the update rule together, and the backup had a rule that still waited for a restart.
+The hub now joins the keys that it started with to the newest regions. A hub may also lack another region's new budget, so `init` names the differences to the old folder too.
+
 **Test.** `test_a_backup_has_the_hubs_cluster_file_though_its_own_folder_is_old`.
 
-**Cost.** Any member can read the cluster file. If an edit changed both a budget and a key that waits for a restart, the backup has that key already.
+**Cost.** Any member can read the cluster file.

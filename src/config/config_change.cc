@@ -139,6 +139,7 @@ ConfigChange ChangeConfig(const ClusterConfig& running, const ClusterConfig& wan
   }
   change.taken = fmt::to_string(fmt::join(taken, ", "));
   if (const Words keys = KeysReadOnlyAtStart(running, wanted, self); !keys.empty()) {
+    change.config.text = WithRegionsOf(running.text, wanted.text);
     change.refused = fmt::format("a change of {} takes effect only when this process is restarted",
                                  fmt::join(keys, ", "));
   }

@@ -52,6 +52,13 @@ std::string WithTopKey(std::string text, std::string_view key, std::string_view 
   return WithKey(std::move(text), file, "run", key, value);
 }
 
+std::string WithRegionsOf(const std::string& text, const std::string& other) {
+  toml::table file = toml::parse(text);
+  const toml::table from = toml::parse(other);
+  file.insert_or_assign("region", from["region"]);
+  return (std::ostringstream() << file).str();
+}
+
 std::string CapsText(const SiteCaps& caps) {
   toml::table table;
   for (const auto& [site, cap] : caps) table.insert(site, cap);

@@ -18,6 +18,9 @@ std::string WithRegionKey(std::string text, RegionId region, std::string_view ke
 // The same for a key of the top level. A new one goes on the line above `run`.
 std::string WithTopKey(std::string text, std::string_view key, std::string_view value);
 
+// With the regions of `other` in place of its own. This one drops the comments and the layout.
+std::string WithRegionsOf(const std::string& text, const std::string& other);
+
 // As a value of TOML, on one line.
 std::string CapsText(const SiteCaps& caps);
 

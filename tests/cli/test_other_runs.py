@@ -212,10 +212,16 @@ def test_a_backup_has_the_hubs_cluster_file_though_its_own_folder_is_old(trunk, 
     trunk.edit("[hub]\n", "[hub]\nown_share = 0.5\n")
     trunk.stop("north")
     trunk.serve("north")
+    trunk.advance("north")
+    trunk.edit("own_share = 0.5", "own_share = 0.25")  # It waits for a restart.
+    trunk.edit('name = "north"\n', 'name = "north"\ncaps = { "oslo" = 1e9 }\n')
+    trunk.logs("north", "has the caps")
     back_up(old, tmp_path / "backups")
     init = ("init", tmp_path / "new", "--from-backup", tmp_path / "backups")
     assert "was removed" in refusal(*init, "--credentials-from", old, "--region=west")
-    output(*init, "--region=north")
+    said = output(*init, "--region=north", "--credentials-from", trunk.folder)
+    assert "beat, caps of north; see" in said
+    assert f"own_share, caps of north; see {trunk.folder}" in said
     assert cluster_file(tmp_path / "new")["hub"]["own_share"] == 0.5
 
 

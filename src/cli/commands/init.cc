@@ -155,6 +155,12 @@ Status KeepBackupAgain(const ClusterFolder& cluster, const ShelvedBackup& backup
   return MakeMissingCredentials(cluster);
 }
 
+void NoteOtherSettings(const std::vector<std::string>& names, const Path& folder) {
+  if (names.empty()) return;
+  fmt::print("note: the earlier run had other values of {}; see {}\n", fmt::join(names, ", "),
+             (folder / kClusterFile).string());
+}
+
 Status InitFromBackup(InitArguments arguments) {
   std::optional<ClusterFolder> earlier;
   if (!arguments.credentials_from.empty()) {
@@ -182,10 +188,11 @@ Status InitFromBackup(InitArguments arguments) {
   HW_TRY(cluster);
   if (const Status kept = KeepFirstBackup(*cluster, *backup); !kept.ok())
     return series->OfferOlder(kept.error());
-  if (const auto others = OtherSettings((*backup)->config, cluster->config); !others.empty()) {
-    fmt::print("note: the earlier run had other values of {}; see {}\n", fmt::join(others, ", "),
-               (cluster->dir / kFirstBackupFolder / kClusterFile).string());
-  }
+  const auto others = OtherSettings((*backup)->config, cluster->config);
+  NoteOtherSettings(others, cluster->dir / kFirstBackupFolder);
+  // The backup has one hub's file, which may lack a change to another region.
+  if (earlier && OtherSettings(earlier->config, cluster->config) != others)
+    NoteOtherSettings(OtherSettings(earlier->config, cluster->config), earlier->dir);
   if (earlier && (*backup)->record.revocations().empty()) {
     fmt::print(
         "note: the backup lists no revocations, and one of 0.3.0 never does. If {} is an old copy, "
