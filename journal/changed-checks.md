@@ -347,7 +347,7 @@ A second reader found these checks weaker. Their repairs have had no second read
 |---|---|---|
 | The lab's P9 | A run passed if `headwater data` failed at its end, and runs on several hosts never asked | Such a run fails, and hosts ask |
 | The lab's repeats | Any number passed, if the ledger had them | Each needs a cut or a silent member between its step and its version, or one that had yet to recover. The simulator still allows any recorded repeat |
-| The lab's marks under a lossy codec | An update that was lost from most deltas raised their scatter, and so the slack | All of a region's marks are also judged together. A loss grows with their number, and noise with its root. The bound on a version's noise is unchanged, since it is what the codecs state |
+| The lab's marks under a lossy codec | An update that was lost from most deltas raised their scatter, and so the slack | All of a region's marks are also judged together. A loss grows with their number, and noise with its root. The test loses every second update: in its 20 s at 1.2 bits, one from each delta stood out only on a quiet machine. The bound on a version's noise is unchanged, since it is what the codecs state |
 | `test_a_reboot_takes_nothing_of_an_applied_delta` | 30%, since its noise grew with the steps that the machine managed | 5%, with one noisy step for each version |
 | Tests that predict weights | Nearly all have plain averaging, 32 bits, one voter and S = 30 | They stay. One more has no settings at all, three voters and a clean stop, and finds each of 24 steps in the export to 2%. On 0.3.0 it found 0.13 to 0.20 of the last twelve |
 

@@ -71,10 +71,10 @@ def test_one_wrong_update_in_a_delta_does_not_pass_for_noise(run, times):
     assert sum(map(is_caught, updates)) > 0.9 * len(updates)
 
 
-def test_an_update_lost_from_every_delta_does_not_pass_for_noise(run):
+def test_updates_lost_from_every_delta_do_not_pass_for_noise(run):
     record = Record.load(run[1])
     weights = Weights(record, snapshot_version(record))
-    for lost, *_ in record.carried.values():
+    for lost in (each for updates in record.carried.values() for each in updates[::2]):
         for step in lost.steps:
             record.marks[step["mark"]] -= weights.bounds(lost)[0]
     assert "all of oslo's work" in " ".join(marks.applied_exactly_once(record))

@@ -56,8 +56,12 @@ class Slurm:
         self._start("slurmctld", "-D", "-i")
         self._start("slurmd", "-D", "-N", "only")
         eventually(lambda: "idle" in self.call("sinfo"))
-        cleanup.callback(eventually, lambda: not self.call("squeue", "--noheader"))
-        cleanup.callback(self.call, "scancel", "--user=root")
+        cleanup.callback(eventually, self._cancel_all)
+
+    def _cancel_all(self):
+        """Says whether all are gone. Slurm refuses to cancel a job that it is signalling."""
+        self.call("scancel", "--user=root")
+        return not self.call("squeue", "--noheader")
 
     def _start(self, *words):
         process = subprocess.Popen([*self._inside, *words], cwd=self.home)
@@ -83,7 +87,7 @@ class Slurm:
 
         def fate():
             facts = dict(re.findall(r"(\w+)=(\w+)", self.call("scontrol", "show", "job", job)))
-            runs = facts.get("JobState") in (None, "RUNNING", "COMPLETING")
+            runs = facts.get("JobState") in (None, "RUNNING", "SIGNALING", "COMPLETING", "REQUEUED")
             return not runs and (facts["JobState"], int(facts["Restarts"]))
 
         return eventually(fate, 240)

@@ -8,6 +8,7 @@
 #include <fstream>
 #include <numeric>
 
+#include "base/convert.h"
 #include "base/digest.h"
 #include "base/ids.h"
 #include "base/try.h"
