@@ -50,6 +50,7 @@ An owner's work always counts in full. Half feedback now drops only half of what
 
 | Job | Before | After |
 |---|---|---|
+| The stand-in, with 300,000 values on 12 sites for 600 steps. Seeds differ by 0.007 | 2.026 | **2.028** |
 | `transformer`; `window` | 1.819; 1.914 | 1.814; 1.913 |
 | `transformer` on 2 sites for 100 steps, with decay and without | 2.537, 2.449 | 2.536, 2.444 |
 | `rare-words`; `own-words`; `lora` | 0.3096; 0.0659; 2.590 | 0.3094; 0.0659; 2.589 |

@@ -7,4 +7,6 @@
 **Likely cause,** from the ledger and the code. That region had sealed a delta of 51 steps early in the outage. It is long, but ends no outage, and it got a version of its own.
 `LongWork::Review` looks at a sealed long delta in place of the open one. So the prediction kept only `own_share` of the region's 1,669 open steps, which fits the size of the rise.
 
-**Not tried.** The outlook could be an outage if either delta ends one. There is no test.
+**Test.** `LongWork.KnownBugASealedDeltaHidesNoOutageFromThePrediction` is expected to fail: the region falls back to 0.95 of its progress.
+
+**Left to do.** The outlook could be an outage if either delta ends one. With that one line the region keeps all of its progress, which confirms the cause. No other test was run on it.

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "global/head/long_work.h"
+#include "main/known_bug.h"
 #include "pace/paced_run.h"
 #include "sim/marking_region.h"
 
@@ -104,6 +105,12 @@ TEST_F(RestartedHub, PutsItsSitesOnItsOwnVersion) {
   EXPECT_LT(SumOfModel(run_, kCut), 0.1 * given_sum_);
 }
 
+TEST_F(RestartedHub, KnownBugLetsItsSitesKeepTheirProgress) {
+  Resume(0);
+  while (!Adopted()) ASSERT_TRUE(Advance());
+  KnownBug([&] { EXPECT_GT(SumOfModel(run_, kCut), 0.5 * given_sum_); });
+}
+
 TEST_F(RestartedHub, GivesNoOlderModelOfASiteTheNumberOfItsOwnVersion) {
   Resume(6);
   while (!Adopted()) ASSERT_TRUE(Advance());
@@ -128,6 +135,18 @@ TEST(LateRegion, DoesNotFallBackToAVersionFromBeforeTheEndOfAnOutage) {
   EXPECT_GT(SumOfModel(run, kCut), 1.1 * reached);
 }
 
+// The least share of its progress so far that the region's sites keep in the next 20 s.
+double LeastKeptFrom(PacedRun& run, double from_s) {
+  double most = 0;
+  double least = 1;
+  for (int tenths = 0; tenths < 200; ++tenths) {
+    run.RunUntil(from_s + tenths / 10.0);
+    most = std::max(most, SumOfModel(run, kCut));
+    least = std::min(least, SumOfModel(run, kCut) / most);
+  }
+  return least;
+}
+
 // All regions make the same progress by themselves, and one misses the heal between two outages.
 // Returns the least share of its progress so far that its sites then keep.
 double LeastAfterMissingAHeal(double healed_s) {
@@ -143,14 +162,7 @@ double LeastAfterMissingAHeal(double healed_s) {
     for (RegionId region = 0; region < kCut; ++region) run.CutOff(region, kCutS);
     run.CutOff(kCut, back_at_s - at_s);
   }
-  double most = 0;
-  double least = 1;
-  for (int tenths = 0; tenths < 200; ++tenths) {
-    run.RunUntil(back_at_s + tenths / 10.0);
-    most = std::max(most, SumOfModel(run, kCut));
-    least = std::min(least, SumOfModel(run, kCut) / most);
-  }
-  return least;
+  return LeastKeptFrom(run, back_at_s);
 }
 
 TEST(LateRegion, DoesNotFallBackIfTheHealThatItMissedMadeAVersion) {
@@ -160,6 +172,46 @@ TEST(LateRegion, DoesNotFallBackIfTheHealThatItMissedMadeAVersion) {
 // Its one delta is averaged with the first halves of the others' work.
 TEST(LateRegion, KeepsMostOfItsProgressIfThatHealWasTooShortForOne) {
   for (const double healed_s : {5, 4, 6}) ASSERT_GT(LeastAfterMissingAHeal(healed_s), 0.6);
+}
+
+TEST(LateRegion, KnownBugDoesNotFallBackIfThatHealWasTooShortForAVersion) {
+  const double least = LeastAfterMissingAHeal(3);
+  KnownBug([&] { EXPECT_GT(least, 0.9); });
+}
+
+// All links stall, and fail again just as the region has sealed its work of that time.
+TEST(LongWork, KnownBugASealedDeltaHidesNoOutageFromThePrediction) {
+  constexpr double kStallS = 10;
+  constexpr double kCutS = 100;
+  PacedRun run(5);
+  for (RegionId region = 0; region <= kCut; ++region) run.SetStep(region, 0.2);
+  double at_s = 16;
+  run.RunUntil(at_s);
+  for (RegionId region = 0; region <= kCut; ++region) run.CutOff(region, kStallS);
+  run.RunUntil(at_s += kStallS);
+  for (double steps = 0; run.region(kCut).view().open_steps >= steps && at_s < 60;) {
+    steps = run.region(kCut).view().open_steps;
+    run.RunUntil(at_s += 0.01);
+  }
+  for (RegionId region = 0; region <= kCut; ++region) run.CutOff(region, kCutS);
+  const double least = LeastKeptFrom(run, at_s + kCutS);
+  ASSERT_FALSE(run.AppliedIn(kCut, at_s + kCutS, at_s + 2 * kCutS).empty());
+  KnownBug([&] { EXPECT_GT(least, 0.99); });
+}
+
+TEST(LateRegion, KnownBugItsWorkCountsHoweverManyVersionsItMissed) {
+  PacedRun run(5);
+  run.RunUntil(15);
+  run.CutOff(kCut, 200);
+  run.RunUntil(300);
+  ASSERT_FALSE(run.AppliedIn(kCut, 215, 300).empty());
+  const auto tokens = [&](RegionId region) {
+    double sum = 0;
+    for (const auto& delta : run.AppliedIn(region, 0, 300))
+      sum += static_cast<double>(delta.tokens);
+    return sum;
+  };
+  KnownBug([&] { EXPECT_GT(tokens(kCut), 0.8 * tokens(0)); });
 }
 
 TEST(LongWork, IsAsOldAsRebasedUpdatesOnlyIfTheyAreMostOfIt) {
