@@ -321,7 +321,10 @@ The simulator caught 71, but six of those only after seed 1,400 or by a single s
 | `vote-before-the-tenure-is-known` | Likewise | A unit test already caught it |
 | `a-head-hands-in-work-under-another-incarnation-than-it-promised` | Likewise | `EarlyWork.IsDroppedIfItsIncarnationWentToAnotherProcess` catches it |
 
-The search for the last one found two seeds of `--kind sites --spares` that the sound build fails: [3444](bugs/replaced-head-begins-a-shift.md) and [697](bugs/ranks-hear-two-refusals.md).
+[The roll call](roll-call.md) drew all seeds anew, so 30 mutants were run again: those four, four new ones, and 22 others of agreement. The simulator missed `restarted-replies-count-in-full` in 3,000 seeds,
+and `a-word-ends-the-rounds` in 100 s. Unit tests catch both. Seed 582 of the uneven stops became another run, which shows [the slow stop](bugs/stop-over-thin-links.md), and is now expected to fail.
+
+The search for the last one in the table found two seeds of `--kind sites --spares` that the sound build fails: [3444](bugs/replaced-head-begins-a-shift.md) and [697](bugs/ranks-hear-two-refusals.md).
 Of its seeds 101 to 700, only 697 fails. Seeds 101 to 400 of `--kind data --spares` pass.
 
 ## The outside checker of release 0.3.0
