@@ -145,6 +145,7 @@ class Optimizers:
         seen = self._order.setdefault(optimizer, self._seen[optimizer])
         if self._last_stepped is not None:
             seen.steps += 1
+            self._turn += 1
             return Turn(False, id(self._last_stepped) in seen.parameters, False)
         order = list(self._order.values())
         place = next(at for at, each in enumerate(order) if each is seen)
@@ -221,8 +222,7 @@ class Optimizers:
                     if not plain(parameter).isfinite().all():
                         state.clear()
                 elif not all(each.isfinite().all() for each in floats):
-                    for each in floats:  # A count of steps stays.
-                        each.copy_(each.nan_to_num(0, 0, 0) * (each.ndim == 0))
+                    _begin_anew(optimizer, state, floats)
 
     def _look_at(self, optimizer: Optimizer) -> _Seen:
         seen = self._seen.setdefault(optimizer, _Seen())
@@ -282,6 +282,19 @@ def _before_step(optimizer: Optimizer, given: Any, named: Any) -> tuple[Any, Any
 def _after_step(optimizer: Optimizer, *_: object) -> None:
     for follower in _followers_of(optimizer):
         follower.after_step(optimizer)
+
+
+def _begin_anew(optimizer: Optimizer, state: dict[str, Any], floats: list[torch.Tensor]) -> None:
+    """The count of steps goes too: Adam corrects for empty moments only while that is low."""
+    is_torchs = type(optimizer).__module__.startswith("torch.optim.")
+    if is_torchs and not isinstance(optimizer, torch.optim.Adagrad):
+        state.clear()
+        return
+    for each in floats:  # Any other may make its state only in its constructor.
+        each.zero_()
+    for counter in state, *optimizer.param_groups:  # Fused Adams count in their groups.
+        if isinstance(counter.get("step"), int):
+            counter["step"] = 0
 
 
 def was_skipped(optimizer: Optimizer) -> bool:

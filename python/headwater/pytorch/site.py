@@ -346,6 +346,7 @@ class TorchSite(Site):
             self._tie_batches(sum(map(bool, self._unreported)) + 1)
         if not agreed.has_trained:
             self._drop_step()
+            self._recover_in_skip()
             return
         if not edits.end_step(agreed.change, agreed.echo, self._run_is_new):
             self._put_back()  # The step goes too, since its gradient was that of other weights.
@@ -369,6 +370,8 @@ class TorchSite(Site):
     def after_skipped_step(self, is_sure: bool = True) -> None:
         for supply in self._supplies.copy():
             supply.on_skipped_step(is_sure)
+        with self._timed(), self._stopping_on_error():
+            self._recover_in_skip()
 
     def _checked_part(self, part: Part | None, size: int) -> Part:
         own = super()._checked_part(part, size)
@@ -405,17 +408,31 @@ class TorchSite(Site):
 
     def _idle(self) -> None:
         with self._timed(), self._stopping_on_error():
-            self._finish_seal()
-            own = Plan(*self._native.plan())
-            seals = self._has_open_work and not self._ranks.most(not own.seal)
-            plan = Plan(False, seals, self._ranks.most(own.refused_update))
-            if plan.touches:
-                self._count_step(0)
-                self._carry_out(0, plan)
-            if plan.refused_update:  # No optimizer's step will gather the other ranks' ranges.
-                with self._zero.ungathered():
-                    fill_copies(self._ranks, self._holdings)
-                self._edits.after_writing()
+            self._make_empty_step(may_seal=True)
+
+    def _recover_in_skip(self) -> None:
+        """Ruined weights make every step a skip. Once they are sent, the hub asks for a reset."""
+        trained = (each.local for each in self._holdings if each.spec.role is Role.PARAMETER)
+        is_ruined = self._has_open_work and not all(each.isfinite().all() for each in trained)
+        self._make_empty_step(may_seal=bool(self._ranks.most(is_ruined)))
+
+    def _make_empty_step(self, may_seal: bool) -> None:
+        """On every rank, for a seal or a reset that can't wait for an optimizer's step."""
+        self._finish_seal()
+        own = Plan(*self._native.plan())
+        seals = may_seal and self._has_open_work and not self._ranks.most(not own.seal)
+        plan = Plan(False, seals, self._ranks.most(own.refused_update))
+        if self._ranks.apart or not plan.touches:
+            return
+        if plan.refused_update and self._turns:
+            self._lacks_step = True
+            self._drop_step()
+        self._count_step(0)
+        self._carry_out(0, plan)
+        if plan.refused_update:  # No optimizer's step will gather the other ranks' ranges.
+            with self._zero.ungathered():
+                fill_copies(self._ranks, self._holdings)
+            self._edits.after_writing()
 
     def _audit(self, frozen_changed: bool) -> None:
         """The checks that cost too much for every step. The first comes before any work is sent."""

@@ -6,7 +6,9 @@ from unittest.mock import MagicMock
 import headwater
 import pytest
 import torch
+from headwater.pytorch.optimizers import Optimizers
 from headwater.pytorch.tensors import Inventory
+from known_bug import known_bug
 from local_run import PATIENCE_S, step_until
 from loops import RATE, Climber, assert_climbed, first_weights, make_model
 from torch import nn, optim
@@ -437,6 +439,67 @@ def test_an_exit_inside_a_step_hands_in_no_half_of_it(run):
     weights = loop.finish()
     assert weights["0"].tolist() == pytest.approx(weights["1"].tolist(), abs=0.01)
     assert "in the middle of a step" in errors
+
+
+def test_a_step_of_a_stack_that_names_its_last_tensor_is_no_skip():
+    model, follower = make_model(), MagicMock()
+    optimizer = optim.SGD(model.parameters(), RATE)
+    followed = Optimizers(Inventory(model, (), (), {}, {}), [optimizer], last_stepped=model["w"])
+    followed.listen(follower)
+    turn = followed.turn
+    followed.take_turn(optimizer, {0})
+    followed.after_scaled_step(turn)
+    followed.close()
+    follower.after_skipped_step.assert_not_called()
+
+
+class OwnAdam(optim.Adam):
+    pass
+
+
+@pytest.mark.parametrize("kind", [optim.Adam, optim.NAdam, optim.Adagrad, OwnAdam])
+def test_a_ruined_optimizer_steps_like_a_new_one_after_the_reset(plain_run, kind):
+    model, alone = make_model(), make_model()
+    loop = Climber(plain_run, model, kind(model.parameters(), RATE))
+    loop.climb(100)
+    model["w"].grad.fill_(torch.nan)
+    loop.optimizer.step()
+    step_until(lambda: model["w"].isfinite().all(), lambda: loop.climb(1))
+    before = model["w"].detach().clone()
+    loop.site.close()
+    loop.climb(5)
+    loop.climb(5, kind(alone.parameters(), RATE))
+    torch.testing.assert_close(model["w"] - before, alone["w"] - first_weights())
+
+
+@pytest.mark.parametrize("fused", [False, True])
+def test_a_site_is_reset_though_its_scaler_skips_every_step(plain_run, fused):
+    model, scaler = make_model(), torch.amp.GradScaler("cpu", backoff_factor=0.999)
+    loop = Climber(plain_run, model, optim.Adam(model.parameters(), RATE, fused=fused))
+    loop.climb(5)
+    loop.optimizer.state[model["w"]]["exp_avg"][7] = torch.nan
+    loop.climb(1)
+
+    def step():
+        loop.optimizer.zero_grad()
+        scaler.scale(model["w"].square().sum()).backward()
+        scaler.step(loop.optimizer)
+        scaler.update()
+
+    step_until(lambda: model["w"].isfinite().all(), step)
+    step()
+    assert loop.finish()["w"].isfinite().all()
+
+
+def test_a_reset_leaves_no_nan_in_a_local_parameter(plain_run):
+    loop = Climber(plain_run, make_model("w", "own"), local=["own"])
+    loop.climb(5)
+    for each in loop.model.parameters():
+        each.grad.fill_(torch.nan)
+    loop.optimizer.step()
+    step_until(lambda: loop.model["w"].isfinite().all(), lambda: loop.climb(1))
+    with known_bug("the run has no values for it"):
+        assert loop.model["own"].isfinite().all()
 
 
 def test_a_sparse_momentum_is_mended_after_a_refusal(run):
