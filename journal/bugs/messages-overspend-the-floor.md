@@ -14,4 +14,6 @@ Ours had 32 regions on 0.93 Mbit/s, 100,000 values and steps of 0.16 s. The lead
 The first is the likely cause of the 113%, but no real run of ours overspent a link's incoming side at this budget. The first two fixes alone left the 101.4%.
 With all three, two runs peaked at 99.6% and 99.5%, and kept every promise. The second had a goodput of only 0.84.
 
+**What is left.** A later run with 1,000 sites sent such a region 105.6% of its budget over 5 s. The cause is unknown, and no test shows it.
+
 **Test.** `LargeTrafficTest.MessagesFromAllPeersAtOnceFitAThinAndFullLink`, and `CutPolicyTest.VersionsLeaveTheLeaderTimeToTellOfThem`.

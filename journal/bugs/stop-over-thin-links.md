@@ -43,7 +43,7 @@ Seed 9 is the same run up to its stop, and needs both changes: with either alone
 
 **What is left.** A rare stop still takes over a minute. Seeds 1346 and 2408 needed 65 and 69 s. In the first, hubs that were behind took up to 24 s for each of their last deltas.
 In the second, three versions were cut again because an owner held them up. Since closing deltas are gone, both seeds stop in time, and 3 of the first 3,000 do not: 396, 2281 and 2964.
-Any change to the hubs gives a seed another run, so this has no test.
+Any change to the hubs gives a seed another run, so no seed is its test. `Stops.KnownBugAVeryThinVoterHoldsUpNoStopForMinutes` shows the plainest case, in which the link itself needs that long.
 
 **What failed.** With one open cut in place of two, so that the last deltas gather, the same seeds failed, and the mean stop took 7.9 s either way. Sending slices to replicas first left seed 9 at 87 s or more, and at 66 s if the rest were also dropped once
 the version was chosen. The simulator's links send a parcel again that is on the wire, which the mesh doesn't. Without that, seed 9 still took 83 s, and the simulator is unchanged.

@@ -14,6 +14,11 @@ every stripe sets its part aside. The hub then rebuilds or fetches the version a
 
 Reading back every kept checkpoint would have needed no timer, but it reads 104 GB twice at 13B values, and a majority nearly always settles the matter first.
 
-**What is left.** The ledger attests weights, and not momentum. If two copies differ only in momentum, nothing says which is right, and the version stays unrestorable. That has no test.
+**The momentum.** At first the ledger attested only weights. If two copies differed only in momentum, nothing said which was right, and the version stayed unrestorable.
+Hubs now report the momentum's digest too, and the ledger attests it once a majority agrees. The read-back, a restore and a start from a checkpoint all check it. Hubs also [no longer write such a copy](memory-error-is-served.md#a-flip-during-the-step).
+The read-back stays, since it also covers a fetched copy.
 
-**Test.** `Wishes.ARestoreIsUndoneThoughOneOfTwoReplicasWroteAWrongCheckpoint`.
+A step can erase an error in the momentum, so a later match doesn't prove an earlier version's. A leader that loaded a checkpoint attests momentum only from its first match on.
+Versions from before format 5 have no such digest, and are judged by their weights. The digest adds about 20 bytes to each report, agenda and attested version.
+
+**Tests.** `Wishes.ARestoreIsUndoneThoughOneOfTwoReplicasWroteAWrongCheckpoint` and `Wishes.ARestoreIsUndoneThoughTwoCheckpointsDifferOnlyInMomentum`.

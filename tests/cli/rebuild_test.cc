@@ -4,6 +4,7 @@
 #include "base/convert.h"
 #include "global/stripe/global_model.h"
 #include "ledger/ledger.h"
+#include "main/known_bug.h"
 #include "proto/agreement.pb.h"
 #include "store/fixture.h"
 
@@ -112,6 +113,24 @@ TEST_F(RebuildTest, ADiskThatLacksAChapterStillGivesItsNewestVersion) {
   store_->journal().SaveAcceptor("", /*recovered=*/true);
   EXPECT_THAT(Versions(), ElementsAre(kNewest - 1, kNewest));
   EXPECT_THAT(rebuilt_.problems, ElementsAre(HasSubstr("has lost 1024 of its 1027 entries")));
+}
+
+TEST_F(RebuildTest, KnownBugChaptersThatASnapshotPassedOverAreNoDamage) {
+  constexpr std::uint64_t kNewest = 2 * kChapterEntries - 1;
+  ChooseUpTo(2);
+  store_->journal().SaveAcceptor("", /*recovered=*/true);
+  while (ledger_.size() <= kNewest) ledger_.Append(Prepare());
+  ASSERT_TRUE(store_->journal().SaveSnapshot(ledger_.snapshot()).ok());
+  SaveCheckpoint(kNewest, kNewest);
+  ASSERT_THAT(Versions(), ElementsAre(kNewest));
+  KnownBug([&] { EXPECT_THAT(rebuilt_.problems, testing::IsEmpty()); });
+}
+
+TEST_F(RebuildTest, KnownBugFiledChaptersAreNotAllHeldInMemory) {
+  ChooseUpTo(2 * kChapterEntries + 2);
+  ASSERT_TRUE(ledger_.File(store_->journal()).ok());
+  const JournalContents read = Store::Inspect(kData, disk_)->contents;
+  KnownBug([&] { EXPECT_LT(read.manifests.size() + read.salvaged.size(), 2 * kChapterEntries); });
 }
 
 TEST_F(RebuildTest, AWrongCheckpointIsFoundThoughItsChecksumsHold) {

@@ -16,6 +16,7 @@ import pytest
 from command import BIN, call, eventually, output, refusal
 from headwater_lab.running.ports import reserve_ports
 from hubs import Hubs
+from known_bug import known_bug
 from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
@@ -205,6 +206,11 @@ def export_within_the_budget(hubs, *options):
 def test_an_export_from_another_regions_hub_keeps_to_its_budget(north_is_down, tmp_path):
     assert "With --region" in export_within_the_budget(north_is_down).stderr
     output("export", north_is_down.home("north"), tmp_path / "out", "--region=east")
+
+
+def test_an_export_that_names_a_far_region_keeps_to_its_budget(north_is_down):
+    with known_bug("only a backup's values are paced"):
+        export_within_the_budget(north_is_down, "--region=east")
 
 
 @pytest.mark.parametrize(

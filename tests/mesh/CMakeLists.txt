@@ -1,1 +1,1 @@
-headwater_test(mesh LINK hw_mesh)
+headwater_test(mesh LINK hw_ledger hw_mesh)

@@ -1,6 +1,7 @@
 // What a run keeps while machines fail all over it, in virtual time.
 #include <gtest/gtest.h>
 
+#include "main/known_bug.h"
 #include "pace/paced_run.h"
 
 namespace headwater::sim {
@@ -25,6 +26,27 @@ TEST(Churn, VersionsGoOnAndMostWorkCountsWhileEachRegionKeepsLosingWorkers) {
   double counted = 0;
   for (RegionId region = 0; region < kRegions; ++region) counted += run.Counted(region, 100, kEndS);
   EXPECT_GT(counted / (kRegions * kTokensS * (kEndS - 100)), 0.55);
+}
+
+// In a minute, while the hubs restart by turns.
+std::uint64_t VersionsAfterACut(double cut_s) {
+  constexpr double kCutAtS = 60;
+  PacedRun run(5);
+  for (RegionId region = 0; region < 5; ++region) run.SetLink(region, 0.6);
+  run.RunUntil(kCutAtS);
+  for (RegionId region = 0; region < 5; ++region) run.CutOff(region, cut_s);
+  const std::uint64_t before = run.ledger().tip().versions;
+  for (std::uint32_t turn = 1; turn <= 9; ++turn) {
+    run.RunUntil(kCutAtS + cut_s + turn * 7.1);
+    run.Restart(turn % 5, 0.5);
+  }
+  return run.ledger().tip().versions - before;
+}
+
+TEST(Churn, KnownBugVersionsStartAgainAfterAnOutage) {
+  ASSERT_GE(VersionsAfterACut(0), 4);
+  const std::uint64_t versions = VersionsAfterACut(90);
+  KnownBug([&] { EXPECT_GE(versions, 4); });
 }
 
 }  // namespace

@@ -1,0 +1,12 @@
+# A voter that missed a replacement refuses the newest cluster file (open)
+
+**Found by** an independent test of the operator's tools.
+
+**How it shows.** West is down while lima is added and promoted, and north is demoted and removed. East then dies. West returns with its old file, and is given the new one while it runs.
+It says "'north' can't be removed while it votes: run `headwater demote` first; none of the file is taken". West and lima, two of three voters, made no version in 45 s, in 3 of 3 runs. By the code, restarting west ends it.
+
+**Cause.** `ForbiddenChange` refuses the whole file by the hub's stale voters. The only hub that could bring those up to date is listed only in that file.
+
+**Left to try.** Take the added regions, and hold back only the removal.
+
+**Test.** `StaleFiles.KnownBugAHubThatMissedAReplacementTakesTheNewVoterFromTheFile` is expected to fail.

@@ -1,0 +1,98 @@
+"""The hubs' known issues that need processes. A test moves to its subject's file with its fix."""
+
+import shutil
+
+import pytest
+from command import call, eventually, output
+from headwater import HeadwaterError, Reader
+from hubs import SharingHubs, SufferingHub
+from known_bug import known_bug
+
+
+@pytest.fixture
+def lost_a_worker(tmp_path):
+    with SufferingHub(tmp_path, stripes=2, spares=0) as hub:
+        hub.train()
+        hub.kill("east", "west")  # So that some work is unjudged for certain.
+        receipts = len(hub.events("oslo", "receipt"))
+        eventually(lambda: len(hub.events("oslo", "receipt")) > receipts + 1)
+        hub.kill("north@1")
+        hub.serve("north", 1)
+        hub.serve("east")
+        hub.serve("west")
+        hub.advances()
+        yield hub
+
+
+def test_a_hub_that_loses_a_worker_keeps_its_unjudged_work(lost_a_worker):
+    fates = len(lost_a_worker.events("oslo", "fate"))
+    eventually(lambda: len(lost_a_worker.events("oslo", "fate")) > fates)
+    verdicts = {fate["verdict"] for fate in lost_a_worker.events("oslo", "fate")}
+    with known_bug("a new shift drops the open and the sealed deltas"):
+        assert verdicts == {"applied"}
+
+
+def test_a_hub_that_loses_a_worker_needs_no_whole_model_from_a_site(lost_a_worker):
+    with known_bug("a new shift drops the regional model on every stripe"):
+        assert lost_a_worker.log(0).count("asking site") == 1  # For the first weights.
+
+
+def test_a_rebooted_survivor_with_a_spare_gives_a_backup(tmp_path):
+    with SufferingHub(tmp_path, stripes=1, spares=1) as hub:
+        hub.train()
+        hub.kill(*hub.processes)
+        shutil.rmtree(tmp_path / "north.run")
+        hub.serve("north", 0)
+        hub.serve("north", 1)
+        eventually(lambda: call("vouch", hub.folder, "--region=north").returncode == 0)
+        words = "--region=north", "--allow-old", "--timeout-s=10"
+        done = call("backup", hub.folder, tmp_path / "backups", *words)
+        with known_bug("readers wait for a recovery, which needs a majority"):
+            assert done.returncode == 0, done.stderr
+
+
+def test_a_spare_that_starts_alone_knows_of_a_third_voter(tmp_path):
+    settings = "beat = 0.3\ntakeover_s = 2"
+    with SharingHubs(tmp_path, settings, spares=1, non_voters=["west"]) as hubs:
+        hubs.begin("north")
+        output("promote", hubs.folder, "--region=west", "--timeout-s=60")
+        hubs.advance("west")
+        hubs.kill("east")
+        hubs.serve("east", 1)
+        hubs.logs("east@1", "it is a spare")
+        with known_bug("it goes by the cluster file's two voters"):
+            eventually(lambda: "holding stripe 0" in hubs.log("east@1"), 15)
+
+
+def test_a_run_of_one_voter_gains_another(tmp_path):
+    with SharingHubs(tmp_path, "beat = 0.3", non_voters=["east", "west"]) as hubs:
+        hubs.begin("north")
+        done = call("promote", hubs.folder, "--region=east", "--timeout-s=60")
+        with known_bug("an old copy of the lone voter's disk could then fork the run"):
+            assert done.returncode == 0, done.stderr
+
+
+def test_a_drain_outlasts_a_restart(tmp_path):
+    with SharingHubs(tmp_path, "beat = 0.3", regions=["north"]) as hubs:
+        hubs.begin("north")
+        output("drain", hubs.folder, "--timeout-s=60")
+        hubs.stop("north")
+        hubs.serve("north")
+        eventually(lambda: hubs.status("north").get("version"))
+        with known_bug("a drain is only a mark in the runtime folder"):
+            assert hubs.status("north")["drained"]
+
+
+def test_a_hold_outlasts_a_restart(tmp_path):
+    settings = "beat = 0.1\ncheckpoint_every = 4\nhistory = 0"
+    with SharingHubs(tmp_path, settings, regions=["north"]) as hubs:
+        hubs.begin("north")
+        address, credential = hubs.site_addresses("north")[0], tmp_path / "oslo.pem"
+        with Reader(address, credential) as reader, reader.hold() as held:
+            hubs.advance("north", 16)
+            held.arrays()
+            hubs.kill("north")
+            hubs.serve("north")
+            hubs.advance("north", 16)
+            with known_bug("a hold is only in the hub's memory", HeadwaterError):
+                held.arrays()
