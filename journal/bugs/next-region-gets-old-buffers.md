@@ -1,6 +1,6 @@
 # A phase in another region overwrote the buffers that `leave` had confirmed
 
-**Found by** an independent test that followed earlier testers' leads. It was known as the rest of [an earlier bug](quick-join-gets-old-buffers.md), and thought to be rare.
+**Found by** an independent test. It was known as the rest of [an earlier bug](quick-join-gets-old-buffers.md), and thought to be rare.
 
 **How it showed.** Twelve phases ran in three regions by turns, with no fault. Each added 1 to a buffer, and left with success. The export counted 5. Phases in the slowest region had joined up to 9 versions behind.
 

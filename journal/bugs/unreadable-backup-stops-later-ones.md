@@ -1,6 +1,6 @@
 # One bad sector in the newest backup stopped all later backups
 
-**Found by** an independent test that followed earlier testers' leads.
+**Found by** an independent test.
 
 **How it showed.** Reading the newest record failed with EIO, and each later `backup` exited with 1.
 

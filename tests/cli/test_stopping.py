@@ -156,6 +156,21 @@ def test_a_site_may_not_drain_and_a_hub_without_a_majority_still_stops(hubs, tmp
     assert "may be lost" in hubs.log("north")
 
 
+def test_a_stop_during_a_long_outage_loses_no_work(tmp_path):
+    with Hubs(tmp_path, "beat = 0.3") as hubs:
+        hubs.begin("north")
+        hubs.kill("east", "west")
+        hubs.site("north-0", "north")
+        eventually(lambda: receipted(hubs))
+        hubs.processes["north"].terminate()
+        hubs.processes["north"].wait(240)
+        hubs.serve_all()
+        hubs.advance("north")
+        output("drain", hubs.folder)
+        with known_bug("a hub has its unjudged work only in memory"):
+            assert_all_judged(hubs)
+
+
 @pytest.mark.parametrize("seed", [318, 356, 582, 1346, 2408])
 def test_a_simulated_stop_on_uneven_links_ends_within_a_minute(seed):
     command = [BIN / "headwater-sim", "--kind=hubs", "--uneven", f"--seeds={seed}"]

@@ -6,6 +6,7 @@ import struct
 import subprocess
 from pathlib import Path
 
+import pytest
 from safetensors import safe_open
 
 HERE = Path(__file__).resolve().parent
@@ -79,11 +80,12 @@ def test_a_run_with_a_wide_count_opens_whole(tmp_path):
         assert '"exact"' not in model.metadata()["headwater.tensors"]
 
 
-def test_format_4_opens_whole():
+@pytest.mark.parametrize("name", ["format-4", "format-5"])
+def test_a_format_with_chapters_opens_whole(name):
     """stored/make.py made it, and wrote down what another hub's disk gave."""
-    command = [HEADWATER, "verify", HERE / "stored" / "format-4", "--json"]
+    command = [HEADWATER, "verify", HERE / "stored" / name, "--json"]
     found = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
-    expected = json.loads((HERE / "stored" / "format-4.json").read_text())
+    expected = json.loads((HERE / "stored" / f"{name}.json").read_text())
     assert len(expected["digests"]) > 1, "no step is replayed"
     assert {key: found[key] for key in expected} == expected
 
@@ -98,6 +100,20 @@ def records_of(file):
     return records
 
 
+def words_in(chapter):
+    """Messages that are put end to end parse as one, with the fields of all."""
+    command = ["protoc", f"-Iheadwater={HERE.parents[1] / 'src'}", "headwater/proto/manifest.proto"]
+    command += ["--decode=headwater.proto.Manifest"]
+    text = subprocess.check_output(command, input=b"".join(chapter.values()), timeout=60)
+    return set(text.decode().replace(":", " ").split())
+
+
+def test_format_5_has_its_new_fields():
+    words = words_in(records_of(HERE / "stored/format-5/chapters/000000.hw"))
+    assert {"record", "records", "outline", "sketch"} - words == set()
+    assert {"parts", "doubted", "readings", "failed", "retried"} - words == set()
+
+
 def test_format_4_has_a_snapshot_and_a_chapter_with_each_new_kind_of_entry():
     """All but `legacy`, which only a run from a backup has."""
     ledger = records_of(HERE / "stored/format-4/ledger.hw")
@@ -106,11 +122,7 @@ def test_format_4_has_a_snapshot_and_a_chapter_with_each_new_kind_of_entry():
     assert ledger[-21]
     assert min(tag for tag in ledger if tag > 0) == 1025
     assert list(chapter) == [*range(1, 1025)]
-    # Messages that are put end to end parse as one, with the fields of all.
-    command = ["protoc", f"-Iheadwater={HERE.parents[1] / 'src'}", "headwater/proto/manifest.proto"]
-    command += ["--decode=headwater.proto.Manifest"]
-    text = subprocess.check_output(command, input=b"".join(chapter.values()), timeout=60)
-    words = set(text.decode().replace(":", " ").split())
+    words = words_in(chapter)
     assert {"rewind", "milestone", "voters", "evaluations", "link_use"} - words == set()
     assert {"quarantines", "ORDERED", "QUARANTINED"} - words == set()
     assert {"data", "whole", "sets", "bars", "leased", "returned", "samples"} - words == set()

@@ -207,7 +207,7 @@ TEST_F(StoreTest, ARunOfTheSameNameIsToldByItsAuthorityAndItsFormats) {
 
 class EarlierFormat : public StoreTest, public testing::WithParamInterface<const char*> {};
 INSTANTIATE_TEST_SUITE_P(Stored, EarlierFormat,
-                         testing::Values("format-1", "format-2", "format-3"));
+                         testing::Values("format-1", "format-2", "format-3", "format-4"));
 
 TEST_P(EarlierFormat, OpensWholeAfterAPowerCutAtAnyCallOfItsMigration) {
   const Path stored = Path(HW_SOURCE_DIR) / "tests/cli/stored" / GetParam();

@@ -1,9 +1,9 @@
 """Makes a stored run in this release's format, for test_stored_runs.py. Run it once for a format:
 
-    .venv/bin/python tests/cli/stored/make.py format-4
+    .venv/bin/python tests/cli/stored/make.py format-5
 
 It keeps one hub's disk, and writes what `verify` finds on another's to NAME.json, for the test.
-It replaces both, so never give it the name of a released format. It takes about ten minutes.
+It replaces both, so never give it the name of a released format. It takes some minutes.
 """
 
 import itertools
@@ -11,6 +11,7 @@ import json
 import shutil
 import sys
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -23,7 +24,11 @@ from local_run import REGIONS, LocalRun, headwater_command, step_until  # noqa: 
 from readers import reader_of  # noqa: E402
 
 RANDOM = np.random.default_rng(4)
-CHAPTER_ENTRIES = 1024
+SHAPES = {"dense": (16, 64), "quiet": (50,), "rows": (64, 16), "statistic": (3,)}
+
+
+def new_model():
+    return {name: np.zeros(shape, np.float32) for name, shape in SHAPES.items()}
 
 
 def train(run, versions, commands=()):
@@ -31,10 +36,7 @@ def train(run, versions, commands=()):
 
     It makes so many versions, and as many again after each of the operator's `commands`.
     """
-    shapes = {"dense": (16, 64), "quiet": (50,), "rows": (64, 16), "statistic": (3,)}
-    models = [
-        {name: np.zeros(shape, np.float32) for name, shape in shapes.items()} for _ in REGIONS
-    ]
+    models = [new_model() for _ in REGIONS]
     sites = [
         run.join(ArraySite, model, region=region, buffers=["statistic"])
         for model, region in zip(models, REGIONS, strict=True)
@@ -45,8 +47,8 @@ def train(run, versions, commands=()):
     def step():
         site, model, loader = next(turns)
         next(loader)
-        model["dense"] += 1e-2 * RANDOM.standard_normal(shapes["dense"], np.float32)
-        model["quiet"] += 1e-6 * RANDOM.standard_normal(shapes["quiet"], np.float32)
+        model["dense"] += 1e-2 * RANDOM.standard_normal(SHAPES["dense"], np.float32)
+        model["quiet"] += 1e-6 * RANDOM.standard_normal(SHAPES["quiet"], np.float32)
         model["rows"][RANDOM.integers(8) * 8] += 1e-2
         model["statistic"][:] = RANDOM.random(3)
         site.report_loss(2.0)
@@ -74,10 +76,36 @@ def have_a_quarantine_refuse_a_delta(run):
     raise AssertionError("no delta was refused")
 
 
+def leave_samples_in_every_state(run):
+    """A file that is empty, and so fails, one that stays open, and a batch that a `break` drops."""
+    for _ in range(2):  # The second site tries the failed file again.
+        site = run.join(ArraySite, model := new_model(), buffers=["statistic"])
+        short = site.stream(Data("short files", 3), lambda file: range(8 * file), 4)
+        long = site.stream(Data("long files", 3), lambda _: range(1000), 4)
+        batches = site.batches(Data.of(np.linspace(0, 1, 400).reshape(100, 4)), 4)
+        for source, steps in [(batches, 2), (short, None), (long, 20)]:
+            if source is short:
+                next(iter(batches))
+                next(iter(batches))
+                batches.give_back()
+            for _ in itertools.islice(source, steps):
+                model["dense"] += 1e-2 * RANDOM.standard_normal(SHAPES["dense"], np.float32)
+                site.step(100)
+        site.leave()
+
+
 def fill_a_chapter(run):
     """With small entries. All that came before is then in a chapter, and in a snapshot."""
-    for command in ("quarantine", "release") * (CHAPTER_ENTRIES // 2):
-        headwater_command(command, run.folder, "--region=north", "--site=site-0")
+
+    def fill(site):
+        while not (run.folder / "data/north/chapters/000000.hw").exists():
+            for command in ("quarantine", "release"):
+                headwater_command(
+                    command, run.folder, f"--region={REGIONS[site % 2]}", f"--site=site-{site}"
+                )
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(fill, range(4)))
 
 
 def main(name):
@@ -97,6 +125,7 @@ def main(name):
             headwater_command("restore", run.folder, "3", "--rewind")
             headwater_command("data", "skip", run.folder, "--from=4", "--to=4")
             have_a_quarantine_refuse_a_delta(run)
+            leave_samples_in_every_state(run)
             fill_a_chapter(run)
             train(run, 4)
         kept, other = (run.folder / "data" / region for region in REGIONS)

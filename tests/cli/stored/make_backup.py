@@ -1,6 +1,6 @@
 """Makes a backup in this release's format, for test_backup_files.py. Run it once for a format:
 
-    .venv/bin/python tests/cli/stored/make_backup.py backup-4
+    .venv/bin/python tests/cli/stored/make_backup.py backup-5
 
 It prints what the run itself says of that version, for the test to expect.
 """
@@ -17,7 +17,7 @@ sys.path[:0] = [str(HERE.parents[1] / "python"), str(HERE.parents[2] / "python")
 
 import numpy as np  # noqa: E402
 from backups import ShapedRun, back_up, digest_of_export  # noqa: E402
-from command import objects  # noqa: E402
+from command import objects, output  # noqa: E402
 from headwater import ArraySite, Data  # noqa: E402
 
 
@@ -29,15 +29,19 @@ def main(name):
         ShapedRun(Path(folder) / "run", "beat = 0.1", "--run=stored", stripes=2) as run,
     ):
         site = run.join(ArraySite, model, buffers=["statistic"], name="oslo")
-        # So many steps that the closing version keeps the momentum.
         for batch in itertools.islice(site.batches(Data("rows", 5000), 4), 1000):
             model["dense"] += 1e-2 * random.standard_normal((32, 64), np.float32)
             model["statistic"][:] = random.random(3)
             site.step(len(batch))
             time.sleep(0.003)
         site.leave()
-        shutil.copytree(back_up(run.folder, Path(folder) / "backups").place, HERE / name)
-        print(digest_of_export(run.folder), site.progress)
+        *_, last = (each for each in objects("ledger", run.folder) if each["judgements"])
+        version = f"--version={last['version']}"  # The closing version has no momentum.
+        output("issue", run.folder, "--region=north", "--site=gone")
+        output("revoke", run.folder, "--region=north", "--site=gone")
+        output("quarantine", run.folder, "--region=north", "--site=oslo")
+        shutil.copytree(back_up(run.folder, Path(folder) / "backups", version).place, HERE / name)
+        print(digest_of_export(run.folder, version), site.progress)
         print(objects("members", run.folder), objects("data", run.folder))
 
 
