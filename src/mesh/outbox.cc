@@ -9,10 +9,11 @@ constexpr double kCatchUpShare = 0.15;
 
 }  // namespace
 
-Outbox::Outbox(RegionId self, const Routes& routes, std::size_t regions, std::uint64_t max_bytes)
+PeerOutbox::PeerOutbox(RegionId self, const Routes& routes, std::size_t regions,
+                       std::uint64_t max_bytes)
     : self_(self), routes_(routes), max_bytes_(max_bytes), queues_(regions) {}
 
-bool Outbox::Add(Item item, Instant now) {
+bool PeerOutbox::Add(Item item, Instant now) {
   if (!item.is_message()) {
     Instant& until = on_the_way_[KeyOf(item)];
     if (until > now) return true;
@@ -23,7 +24,7 @@ bool Outbox::Add(Item item, Instant now) {
 }
 
 // Each relay leaves an item fewer relays to pass, so that none goes round in circles.
-std::optional<RegionId> Outbox::Route(Entry& entry) {
+std::optional<RegionId> PeerOutbox::Route(Entry& entry) {
   const Item& item = entry.item;
   if (routes_.direct(item.target)) return item.target;
   const auto [relays, onward, width] = routes_.RelaysTo(item.target, item.origin);
@@ -33,7 +34,7 @@ std::optional<RegionId> Outbox::Route(Entry& entry) {
   return item.is_message() ? relays.front() : relays[relay_turn_++ % relays.size()];
 }
 
-bool Outbox::Place(Position position, Entry entry, Instant now) {
+bool PeerOutbox::Place(Position position, Entry entry, Instant now) {
   const std::optional<RegionId> hop = Route(entry);
   entry.stranded_at = hop ? std::nullopt : std::optional(entry.stranded_at.value_or(now));
   Queue& queue = queues_[hop.value_or(entry.item.target)][entry.item.priority];
@@ -48,7 +49,7 @@ bool Outbox::Place(Position position, Entry entry, Instant now) {
   return true;
 }
 
-std::vector<std::pair<Outbox::Position, Outbox::Entry>> Outbox::Extract(
+std::vector<std::pair<PeerOutbox::Position, PeerOutbox::Entry>> PeerOutbox::Extract(
     RegionId hop, const std::function<bool(const Entry&)>& wanted) {
   std::vector<std::pair<Position, Entry>> taken;
   for (Queue& queue : queues_[hop]) {
@@ -65,11 +66,11 @@ std::vector<std::pair<Outbox::Position, Outbox::Entry>> Outbox::Extract(
   return taken;
 }
 
-void Outbox::Forget(const Item& item) {
+void PeerOutbox::Forget(const Item& item) {
   if (!item.is_message()) on_the_way_.erase(KeyOf(item));
 }
 
-void Outbox::Cancel(std::uint64_t group) {
+void PeerOutbox::Cancel(std::uint64_t group) {
   const auto cancelled = [&](const Entry& entry) {
     return entry.item.group == group && entry.sent_bytes == 0;
   };
@@ -85,7 +86,7 @@ void Outbox::Cancel(std::uint64_t group) {
   }
 }
 
-void Outbox::Reroute(Instant now) {
+void PeerOutbox::Reroute(Instant now) {
   std::vector<std::pair<Position, Entry>> moving;
   for (RegionId hop = 0; hop < queues_.size(); ++hop) {
     std::ranges::move(Extract(hop,
@@ -105,7 +106,7 @@ void Outbox::Reroute(Instant now) {
   }
 }
 
-void Outbox::Expire(Instant now) {
+void PeerOutbox::Expire(Instant now) {
   const auto stale = [&](const Entry& entry) { return Stale(entry, now); };
   for (const RegionId hop : routes_.Cuts()) {
     for (const auto& [position, entry] : Extract(hop, stale)) Forget(entry.item);
@@ -116,7 +117,7 @@ void Outbox::Expire(Instant now) {
   }
 }
 
-std::optional<Outgoing> Outbox::Next(const Room& room, Instant now) {
+std::optional<Outgoing> PeerOutbox::Next(const Room& room, Instant now) {
   for (const wire::Priority priority : {wire::SMALL_MESSAGE, wire::LARGE_MESSAGE}) {
     if (auto next = NextOf(priority, room, now)) return next;
   }
@@ -135,7 +136,7 @@ std::optional<Outgoing> Outbox::Next(const Room& room, Instant now) {
   return NextOf(wire::CATCH_UP, room, now);
 }
 
-std::optional<Outgoing> Outbox::NextOf(wire::Priority priority, const Room& room, Instant now) {
+std::optional<Outgoing> PeerOutbox::NextOf(wire::Priority priority, const Room& room, Instant now) {
   Queue* best = nullptr;
   RegionId best_hop = 0;
   std::uint64_t best_room = 0;
@@ -153,7 +154,7 @@ std::optional<Outgoing> Outbox::NextOf(wire::Priority priority, const Room& room
   return Cut(best_hop, *best, best_room, now);
 }
 
-Outgoing Outbox::Cut(RegionId hop, Queue& queue, std::uint64_t max_bytes, Instant now) {
+Outgoing PeerOutbox::Cut(RegionId hop, Queue& queue, std::uint64_t max_bytes, Instant now) {
   auto& [position, entry] = *queue.entries.begin();
   const Item& item = entry.item;
   const ByteView rest = ByteView(*item.body).subspan(entry.sent_bytes + entry.abandoned_bytes);
@@ -191,13 +192,13 @@ Outgoing Outbox::Cut(RegionId hop, Queue& queue, std::uint64_t max_bytes, Instan
   return out;
 }
 
-std::uint64_t Outbox::backlog_bytes(RegionId hop) const {
+std::uint64_t PeerOutbox::backlog_bytes(RegionId hop) const {
   std::uint64_t bytes = 0;
   for (const Queue& queue : queues_[hop]) bytes += queue.bytes;
   return routes_.direct(hop) ? bytes : 0;
 }
 
-std::uint64_t Outbox::live_backlog_bytes() const {
+std::uint64_t PeerOutbox::live_backlog_bytes() const {
   std::uint64_t bytes = 0;
   for (RegionId hop = 0; hop < queues_.size(); ++hop) {
     if (routes_.direct(hop)) bytes += queues_[hop][wire::LIVE].bytes;
@@ -205,7 +206,7 @@ std::uint64_t Outbox::live_backlog_bytes() const {
   return bytes;
 }
 
-bool Outbox::waiting() const {
+bool PeerOutbox::waiting() const {
   for (RegionId hop = 0; hop < queues_.size(); ++hop) {
     if (backlog_bytes(hop) > 0) return true;
   }

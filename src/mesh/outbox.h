@@ -29,14 +29,14 @@ struct Outgoing {
 
 // Messages go first. Then kCatchUp gets its reserved share, and in a lane the lowest order goes
 // first among the neighbours that have room.
-class Outbox {
+class PeerOutbox {
  public:
   // The most bytes of body that a neighbour takes now, in a small message or in a bulk chunk. A
   // shorter chunk than the item allows is never cut, so this is 0 or a full chunk.
   using Room = std::function<std::uint64_t(RegionId hop, bool small_message)>;
 
   // `routes` must outlive it. `max_bytes` bounds the queue to each neighbour, but for one item.
-  Outbox(RegionId self, const Routes& routes, std::size_t regions, std::uint64_t max_bytes);
+  PeerOutbox(RegionId self, const Routes& routes, std::size_t regions, std::uint64_t max_bytes);
 
   void Reconfigure(std::size_t regions, std::uint64_t max_bytes) {
     queues_.resize(regions);

@@ -257,7 +257,7 @@ std::size_t Traffic::bulk_connections(RegionId peer) const {
 }
 
 void Traffic::SendChunks() {
-  const Outbox::Room room = [this](RegionId peer, bool small) { return Room(peer, small); };
+  const PeerOutbox::Room room = [this](RegionId peer, bool small) { return Room(peer, small); };
   while (auto next = outbox_.Next(room, now_)) {
     if (next->parcel) report_.parcel_bytes_out += next->body.size();
     if (!next->parcel && !next->small_message) report_.control_bytes_out += next->body.size();

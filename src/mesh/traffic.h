@@ -157,7 +157,7 @@ class Traffic {
   LinkEstimator estimator_;
   Granter granter_;
   Routes routes_;
-  Outbox outbox_;
+  PeerOutbox outbox_;
   MeshReport report_;               // Only its counters.
   std::uint64_t unsent_bytes_ = 0;  // In the kernel, at the last poll.
   Duration lag_{};                  // A moving average.

@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 TEST(ThinLinks, KnownBugOldEntriesGetATurnAmongFetchedShards) {
   Routes routes(0, 2);
   routes.SetDirect(1, 100ms);
-  Outbox outbox(0, routes, 2, 10'000'000);
+  PeerOutbox outbox(0, routes, 2, 10'000'000);
   const auto add = [&](const Parcel& parcel) {
     outbox.Add({.target = 1,
                 .priority = wire::CATCH_UP,

@@ -54,7 +54,7 @@ class OutboxTest : public ::testing::Test {
 
   Instant now_;
   Routes routes_{0, 4};
-  Outbox outbox_{0, routes_, 4, 10'000'000};
+  PeerOutbox outbox_{0, routes_, 4, 10'000'000};
   std::set<RegionId> blocked_;
 };
 
