@@ -6,6 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/median.h"
+
 namespace headwater::judging {
 namespace {
 
@@ -16,7 +18,7 @@ constexpr double kRecentSteps = 28;
 constexpr std::size_t kRecentStints = 4;
 constexpr double kPastStints = 50;
 
-constexpr std::size_t kLossesKept = 16;
+constexpr std::size_t kLossesKept = 24;
 // A loss climbs if it rises for so many stints, none of which makes over this share of the rise,
 // and still grows by this factor in the last few.
 constexpr std::ptrdiff_t kRisingStints = 5;
@@ -96,6 +98,24 @@ std::optional<double> FootOfClimb(const std::vector<double>& losses) {
                       losses.back() > kStillRising * *(losses.end() - kRecentStints) &&
                       std::adjacent_find(foot, losses.end(), is_jump) == losses.end();
   return climbs ? std::optional(*foot) : std::nullopt;
+}
+
+// Whether the last few of these losses are over `factor` times the first few. Requires one.
+bool HasRisen(const std::vector<double>& losses, double factor) {
+  const auto few = static_cast<std::ptrdiff_t>(std::min(losses.size(), kRecentStints - 1));
+  return LowerMedian(std::vector(losses.end() - few, losses.end())) >
+         factor * LowerMedian(std::vector(losses.begin(), losses.begin() + few));
+}
+
+// The lowest of these losses, if the last ones are all far above it and still rise. The start of a
+// climb may hide in one long update, but after a jump to harder data the loss would fall.
+std::optional<double> FootOfHiddenClimb(const std::vector<double>& losses) {
+  const double best = std::ranges::min(losses);
+  const auto near = std::find_if(losses.rbegin(), losses.rend(),
+                                 [best](double loss) { return loss <= kFarLoss * best; });
+  const std::vector far(near.base(), losses.end());
+  const bool climbs = best > 0 && std::ssize(far) > kRisingStints && HasRisen(far, kSameLoss);
+  return climbs ? std::optional(best) : std::nullopt;
 }
 
 // Whether the site agreed with its neighbours, and has turned into their mirror. New data on either
@@ -283,21 +303,26 @@ bool Evidence::IsNoise() const {
 }
 
 // Harder data raises a loss too. But peers oppose such a site only once the model is learning its
-// data, and then that loss falls. And if the peers' data changes, their loss is the higher one.
+// data, and then that loss falls. And if the peers' data changes, their loss rises too.
 bool Evidence::RunsAway() const {
   if (!stints_.back().loss || stints_.size() < kRecentStints) return false;
   std::vector<double> own;
   for (const Losses& each : losses_) own.push_back(each.own);
-  const std::optional<double> foot = FootOfClimb(own);
+  std::optional<double> foot = FootOfClimb(own);
+  if (!foot) foot = FootOfHiddenClimb(own);
   const auto earlier = stints_.end() - kRecentStints;
   if (!foot || stints_.back().direction.AgreementWith(earlier->direction) < kRunawayCourse)
     return false;
 
   const auto shows_it = [&](Stint::With with) {
-    double theirs = 0;
-    for (const Losses& each : losses_) theirs = std::max(theirs, each.others.at(with).value_or(0));
+    std::vector<double> others;
+    for (const Losses& each : losses_) {
+      if (const std::optional<double> loss = each.others.at(with)) others.push_back(*loss);
+    }
+    if (others.empty() || HasRisen(others, kSameLoss)) return false;
+    const double theirs = std::ranges::max(others);
     const std::optional<Reading> lately = MeanOf({std::next(earlier), stints_.end()}, with);
-    if (theirs == 0 || !lately || lately->own > -kNothing * lately->chance) return false;
+    if (theirs <= 0 || !lately || lately->own > -kNothing * lately->chance) return false;
     const bool strongly =
         lately->peers > kLeastDue && lately->own < kStronglyOpposed * std::sqrt(lately->peers);
     return own.back() > (strongly ? kFarLoss : kVeryFarLoss) * std::max(theirs, *foot);

@@ -392,10 +392,29 @@ TEST(Jury, ALossThatClimbsIsNoFaultIfAllHaveItOrNobodyOpposesTheSite) {
     trial.Run(40);
     trial.sites[0] = kRunsOff;
     if (!all) trial.sites[0].common = 0;
-    trial.sites[1].climb = trial.sites[2].climb = all ? 0.3 : 0;
+    trial.sites[1].climb = trial.sites[2].climb = all ? 0.1 : 0;
     trial.Run(100);
     EXPECT_EQ(trial.findings, 0) << all;
   }
+}
+
+TEST(Jury, ALossThatJumpsFarIsAFaultOnlyIfItGoesOnUp) {
+  for (const double climb : {0.3, 0.0, -0.1}) {
+    Trial trial(3);
+    trial.Run(40);
+    trial.sites[0] = {.common = -0.8F, .own = 1, .loss = 15, .climb = climb};
+    trial.Run(60);
+    EXPECT_EQ(trial.findings, climb > 0 ? 1 : 0) << climb;
+  }
+}
+
+// Its target moves away from its neighbours' in every step, and the model can't keep up.
+TEST(Jury, KnownBugDataThatKeepsDriftingAwayIsNoFault) {
+  Trial trial(3);
+  trial.Run(40);
+  trial.sites[0] = {.common = -0.5F, .own = 0.5F, .climb = 0.1};
+  trial.Run(60);
+  KnownBug([&] { EXPECT_EQ(trial.findings, 0); });
 }
 
 // A sound site sends the same if it turns to data that its peers have been undoing.
