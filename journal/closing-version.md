@@ -77,6 +77,12 @@ The choice above left [nine tenths of a long run's last steps](bugs/drained-expo
 | **`curves`, constant rate, 24 steps a version** | 9.9e-5 | 7.8e-4 | 1.1e-4 | 5.6e-4 |
 | **`curves`, decayed, 200 steps a version** | 4.2e-4 | 5.2e-4 | 6.4e-3 | 6.7e-5 |
 | **`bowl`, decayed, 200 steps a version** | 0.086 | 0.24 | 1.23 | 0.0022 |
+| **`curves`, decayed, 24 steps a version, 3 times the rate** | 2.0e-5 | 2.7e-5 | 2.3e-5 | 1.7e-5 |
+| `window`, decayed over 10,000 steps | 1.663 | 1.665 | 1.666 | 1.665 |
+
+The stand-in had 300K values, 16 sites and 1,200 steps, on two seeds. At a constant rate its last running mean went from 1.855 and 1.848 to 1.859 and 1.854, and its export from 1.852 and 1.845 to 1.888 and 1.884.
+With a decay, the export went from 1.857 and 1.852 to 1.875 and 1.863. Our guess is that a growing momentum used to inflate M, which helped a model so far from converged.
+Most other decayed jobs lose 0.1% to 0.5% too, and those with little noise or rare words a few percent. Their sites' own models lose as much.
 
 In the bold rows the export is clearly worse than both the old one and the sites' models. The last two are [the open bug of long versions](bugs/long-versions-end-worse.md).
 

@@ -18,7 +18,7 @@ We recorded ten runs of `bench/client/broken.py` on real hubs, with all sites tr
 
 Peers oppose other data only once the model is learning it, and its loss then falls. So two patterns count:
 
-- **The loss climbs while the site is opposed,** with no jump, to twice the highest of its peers' in 64 steps. A faint opposition needs three times. If the peers change their data, theirs is the higher loss.
+- **The loss climbs while the site is opposed,** with no jump, to twice the highest of its peers' in 64 steps. A faint opposition needs three times. Theirs must not have risen, as it does if they change their data.
 - **The site turns into its neighbours' mirror, and keeps their loss.** New data on either side would part the losses.
 
 A site whose loss doesn't fall in quarantine is released after 32 steps.
@@ -56,6 +56,25 @@ These 22 runs came after the rule was settled. They have a new seed, and other t
 | Random or corrupt | 3 of 3 |
 
 With one faulty site of nine in a Llama, the final losses were 1.734 for noise and 1.738 for a flip, against 1.736 if that site left. Nothing is known for a large model.
+
+## Data that keeps drifting
+
+We then tried a linear regression of 37K values, with reported losses. Both flips were found. None of nine sound jobs with a lasting tug or a sudden new target was touched.
+But a target that moves in every step did get a sound site refused for 40 to 60 steps, in all of eight runs. In two, it was the peers' target that moved, and that is why their loss must now be steady. The other six stay open.
+
+We built a trial that refuses nothing: hold the suspect's update for 16 steps, so that it keeps its own steps in full, and see what its loss does. A drift's grew by at most 1.3 times, and one flip's by 2.3.
+
+| The trial convicts | Sound drifts refused | Flips missed in the Llama |
+|---|---|---|
+| From 1.1 times | 4 of 6 | Not run |
+| From 1.6 times | 0 of 2 | 1 of 2 |
+| The same, or at once at 5 times the site's best loss | 2 of 4 | 1 of 6 |
+| The same, or if it stays that high and still rises | 3 of 6 | 1 of 5 |
+
+A flipped site's loss can level off, so it can pass such a trial, and its long update then counts. We took the trial out.
+But 2 of 3 flips were then missed too, on overloaded cores: uneven updates had turned the climb into jumps. So some of those misses may not have been the trial's. A loss that stays far up and rises by another quarter now counts as a climb.
+`Jury.KnownBugDataThatKeepsDriftingAwayIsNoFault` is expected to fail.
+What is left to try is setting the site's work aside, and applying it later if its loss doesn't fall.
 
 ## What looks alike
 

@@ -15,6 +15,6 @@
 **Tests.** `test_one_region_exports_the_sum_of_its_steps_at_any_pace`, `RuleChange.AClosingVersionHoldsEachStepOfOneRegionOnceAndOfSeveralAtLeastOnce`, and `test_a_mask_that_begins_after_joining_is_exact_in_a_short_lossless_run`.
 The simulator's checker forbade such a carry, and now demands exactly that one.
 
-**Cost.** One more multiply-add over M in each version. [The losses](../closing-version.md#always-closing-on-the-prediction) of decayed runs move by about 0.002.
+**Cost.** One more multiply-add over M in each version. [The losses](../closing-version.md#always-closing-on-the-prediction) of decayed language models rise by about 0.003, and the stand-in's by up to 0.018.
 
 An earlier suspect had exports with 92% to 99% of a short run's work. That fits this cause. With several regions, a step still counts from `lead` to `gain` times, as the rule intends.
