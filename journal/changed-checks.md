@@ -322,7 +322,7 @@ The simulator caught 71, but six of those only after seed 1,400 or by a single s
 | `a-head-hands-in-work-under-another-incarnation-than-it-promised` | Likewise | `EarlyWork.IsDroppedIfItsIncarnationWentToAnotherProcess` catches it |
 
 [The roll call](roll-call.md) drew all seeds anew, so 30 mutants were run again: those four, four new ones, and 22 others of agreement. The simulator missed `restarted-replies-count-in-full` in 3,000 seeds,
-and `a-word-ends-the-rounds` in 100 s. Unit tests catch both. Seed 582 of the uneven stops became another run, which shows [the slow stop](bugs/stop-over-thin-links.md), and is now expected to fail.
+and `a-word-ends-the-rounds` in 100 s. Unit tests catch both. Seed 582 of the uneven stops showed [the slow stop](bugs/stop-over-thin-links.md) in a draft, and was marked as expected to fail for a while.
 
 The search for the last one in the table found two seeds of `--kind sites --spares` that the sound build fails: [3444](bugs/replaced-head-begins-a-shift.md) and [697](bugs/ranks-hear-two-refusals.md).
 Of its seeds 101 to 700, only 697 fails. Seeds 101 to 400 of `--kind data --spares` pass.
@@ -355,3 +355,20 @@ A second reader found these checks weaker. Their repairs have had no second read
 | Tests that predict weights | Nearly all have plain averaging, 32 bits, one voter and S = 30 | They stay. One more has no settings at all, three voters and a clean stop, and finds each of 24 steps in the export to 2%. On 0.3.0 it found 0.13 to 0.20 of the last twelve |
 
 The lossy audit still sees only each delta's last round, and no test requires a site's last rounding.
+
+## A second reading after 0.3.0
+
+A second reader found these checks weaker than at f12d6084, or unsure. The repairs have had no second reading.
+
+| Check | What was wrong | Now |
+|---|---|---|
+| Seed 582 of the uneven stops | It became an expected failure, with no account of its trace | That shows [the known slow stop](bugs/stop-over-thin-links.md). The mark was already out of date when it landed, and is gone |
+| The jury, for a wrong sign from step 0 and for a flipped region | Both catches were deleted | Each is an expected failure with a flat loss, and a known issue |
+| Gradients that are kept across a `break` | The test required repeats, of a loop that trained each sample once in 0.3.0 | The ledger must still list any repeat. Training each sample once is an expected failure, and a known issue |
+| The simulator's bound for a hub that never voted | An operator's word excused it, even if the hub refused the word, and a restart forgot it | The old bound is back, beside the new one for demoted hubs |
+| A formatted majority begins no second history | Equal sizes also held if the old hub had lost its ledger | A formatted hub's ledger must be empty before the old hub returns, and the old hub must keep every digest |
+| A site with hundreds of sets | Only an overload dropped the connection, so a quick hub could make the expected failure pass | The hub is also paused while the site reopens a set up to 10,000 times. With 100 sets, which didn't overflow by themselves, that took 1,440 |
+| The default rule's carry | Any value passed | It must equal the change of the look-ahead, as in the simulator |
+| The simulator's bare hub drops a wish for other voters after 5 s | That came after [14 seeds had failed](bugs/open-change-undoes-takeovers.md), and the code named no reason | Unchanged. It mirrors `VoterDesk::kWishLasts`, which is 2 s. `promote` and `demote` ask again until `--wait-s` is up, so what those seeds showed can still happen, and has its own expected failure |
+
+**Still open.** At 1.2 bits, the lab's marks can miss one update that is lost from every delta of a short run.

@@ -53,3 +53,9 @@ doesn't wait for another whose own link is far thinner. If all hubs stop and one
 
 **Why one seed of `sim.uneven` took 55.5 of its 60 s.** At 2d58fcf, seed 9 stops all of 32 hubs, some on links of a tenth. Their work was judged after 29 s. Closing deltas then took 16 s,
 and the thinnest hubs needed 10 s more to fetch that version. The next slowest of the 25 stops in CI's seeds took 24 s, and the median 6 s.
+
+**Why seed 582 once took over 60 s.** It did so in a draft of a13c20fc, which was rebuilt to read the trace. Eight hubs vote, and hubs 1, 5 and 6 have links of 230 bytes a second, a tenth of the best.
+At 75 s, hubs 3, 4 and 5 are asked to stop. The first two are gone at 87 s, so a majority now needs two of the thin hubs, which are four versions or more behind.
+Hub 6 has caught up at 114 s, and hub 5 at 123 s, when the next entry is chosen at once. Version 7 follows at 132 s, but hub 5's last delta is meant for version 8, and time is up at 135 s.
+So this is the known slow stop, by way of another known issue: the majority comes to need a voter that a thin link has left behind. The trace ends there, and doesn't show that delta's verdict.
+In a13c20fc itself the seed is another run, in which all hubs stop in 35.7 s, so it is an ordinary test again.

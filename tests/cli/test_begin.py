@@ -17,6 +17,10 @@ def empty(hubs, *regions):
         hubs.give(region)
 
 
+def digests(hubs, region):
+    return [entry["digest"] for entry in objects("ledger", hubs.folder, "--region", region)]
+
+
 def waits_for(hubs, region, text):
     eventually(lambda: text in hubs.status(region).get("waiting_for", ""))
 
@@ -108,6 +112,7 @@ def test_former_voters_that_are_formatted_by_mistake_follow_the_run(tmp_path):
 def test_a_formatted_majority_that_hears_no_other_hub_begins_no_second_history(tmp_path):
     with Hubs(tmp_path, "beat = 0.3") as hubs:
         hubs.begin("north")
+        before = digests(hubs, "north")
         hubs.kill(*hubs.processes)
         for region in ("east", "west"):
             empty(hubs, region)
@@ -115,11 +120,14 @@ def test_a_formatted_majority_that_hears_no_other_hub_begins_no_second_history(t
             hubs.serve(region)
         hubs.site("lima", "east")
         waits_for(hubs, "east", "the first start needs to hear from north")
+        assert eventually(lambda: hubs.status("east"))["ledger_size"] == 0
         hubs.serve("north")
         waits_for(hubs, "east", "recovery can't finish")
         sizes = lambda: {hubs.status(region).get("ledger_size") for region in REGIONS}  # noqa: E731
         eventually(lambda: len(sizes()) == 1)
         assert not eventually(lambda: hubs.status("east"))["voting"]
+        assert before
+        assert digests(hubs, "north")[: len(before)] == before
 
 
 @pytest.mark.parametrize("formats", [False, True])

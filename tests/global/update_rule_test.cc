@@ -37,10 +37,10 @@ RunSoFar Aligned(double steps, float alignment = 0.1F) {
   return run;
 }
 
-// Only the default rule may add a carry.
-bool IsAsWanted(const ClusterConfig& config, proto::OuterRule rule,
-                const proto::OuterRule& wanted) {
-  if (config.whitens()) rule.set_carry(wanted.carry());
+// Only the default rule adds a carry, which makes up for the change of its look-ahead.
+bool IsAsWanted(const ClusterConfig& config, const proto::OuterRule& last,
+                const proto::OuterRule& rule, proto::OuterRule wanted) {
+  if (config.whitens()) wanted.set_carry(last.look_ahead() - wanted.look_ahead());
   return rule.SerializeAsString() == wanted.SerializeAsString();
 }
 
@@ -50,7 +50,7 @@ std::optional<proto::OuterRule> ChangeOfRule(const ClusterConfig& config,
                                              std::size_t regions = 1) {
   const proto::OuterRule wanted = OuterRuleFor(config, EqualShares(regions), 2, Aligned(kOld));
   const proto::OuterRule rule = RuleAfter(config, last, wanted);
-  return IsAsWanted(config, rule, wanted) ? std::nullopt : std::optional(rule);
+  return IsAsWanted(config, last, rule, wanted) ? std::nullopt : std::optional(rule);
 }
 
 // What is left of an error of 1, in a direction where a period of training removes the share
@@ -219,7 +219,7 @@ TEST(OuterRuleTest, ARuleThatStaysIsNoChangeWhateverItsVersionsHold) {
     }
     for (const proto::OuterRule& last : rules) {
       for (const proto::OuterRule& wanted : rules) {
-        ASSERT_TRUE(IsAsWanted(config, RuleAfter(config, last, wanted), wanted));
+        ASSERT_TRUE(IsAsWanted(config, last, RuleAfter(config, last, wanted), wanted));
       }
     }
   }

@@ -48,8 +48,9 @@ def test_gradients_that_are_kept_across_a_break_make_recorded_repeats(plain_run,
                 held = []
         if held and len({*tally.trained, *held}) == 120:
             tally.train([held])
-    assert len(tally.trained) > 120
     check_ledger(plain_run.folder, tally.trained)
+    with known_bug("a batch that the loop kept looks like one that it dropped"):
+        assert sorted(tally.trained) == [*range(120)]
 
 
 @pytest.mark.parametrize("make", [batches_of, stream_of])

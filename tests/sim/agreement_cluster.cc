@@ -9,6 +9,8 @@
 namespace headwater::sim {
 namespace {
 
+// Mirrors VoterDesk::kWishLasts: a real hub drops a wish 2 s after the command last asked.
+// A longer time allows more late changes, so it is the harder case.
 constexpr Duration kWishLasts = std::chrono::seconds(5);
 
 void Store(Disk& disk, const PayloadId& id) {

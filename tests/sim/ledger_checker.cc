@@ -16,6 +16,10 @@ LedgerChecker::LedgerChecker(World& world, Rebuilds rebuilds)
 void LedgerChecker::OnBoot(HostId host) {
   const RegionId region = world_.RegionOf(host);
   const bool proven = world_.machine(host).disk.journal.trust == DiskTrust::kCurrent;
+  // One that was demoted may not know it yet, and recover as a voter does.
+  const auto voted_in = [region](const Voters& voters) { return voters.has(region); };
+  if (!proven && std::ranges::none_of(world_.voter_sets(), voted_in))
+    shown_[region] = chosen_.size();
   const bool relies = !proven && !world_.quorum().VoterIdOf(region);
   seen_[host] = {.shown = shown_[region], .chosen_before = relies ? chosen_.size() : 0};
 }

@@ -427,6 +427,23 @@ TEST(Jury, KnownBugAFlippedSiteThatReportsNoLossIsFound) {
   KnownBug([&] { EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kOpposite))); });
 }
 
+// A sound site sends the same if its peers undo its data. Its loss is flat too.
+TEST(Jury, KnownBugAWrongSignFromTheFirstStepIsFoundThoughTheLossIsFlat) {
+  Trial trial(3);
+  trial.sites[1].common = -0.3F;
+  trial.Run(100);
+  KnownBug([&] { EXPECT_THAT(trial.broken, ElementsAre(Pair("1", Fault::kOpposite))); });
+}
+
+TEST(Jury, KnownBugAFlippedRegionIsFoundThoughItsLossIsFlat) {
+  Trial trial(1);
+  trial.others_agree = 0.25;
+  trial.Run(40);
+  trial.sites[0].common = -0.15F;
+  trial.Run(160);
+  KnownBug([&] { EXPECT_EQ(trial.broken.size(), 1U); });
+}
+
 TEST(Swatch, PatchesLieInBlocksOfTheirOwnWithinTheParameters) {
   for (const std::uint64_t blocks : {256UL, 257UL, 1023UL, 78'125UL, 1UL << 33U}) {
     const SwatchPlan plan(blocks * kBlockValues);
