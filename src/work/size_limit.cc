@@ -81,7 +81,9 @@ StepSize SizeLimit::BesideOnePeer(const Piece& work, const StepSize& usual, cons
 
 void SizeLimit::CompareWithPeers(const Piece& work, const StepSize& usual) {
   const auto theirs = static_cast<float>(usual.if_noise);
-  record_.set_peers_peak(std::max(record_.peers_peak(), theirs));
+  // Its own size bounds the peak, since most of those that work just now may be wrong.
+  const auto own = static_cast<float>(StepSize::Of(work.size, work.steps).if_noise);
+  record_.set_peers_peak(std::max(record_.peers_peak(), std::min(own, theirs)));
   if (record_.like_peers() >= kProvenAfter) return;
   const bool is_like = work.size <= kTimesPeers * usual.For(work.steps);
   record_.set_like_peers(is_like ? record_.like_peers() + 1 : 0);
@@ -162,12 +164,15 @@ double SizeLimit::JudgeAlone(const Piece& work, double paused_peak) {
   }
   const StepSize own = StepSize::Of(work.size, work.steps);
   // A past that rises with no witness has to be proven again.
-  if (jumps || own.if_noise > kTimesExpected * record_.peers_peak()) record_.clear_like_peers();
+  if (jumps || own.if_noise > record_.peers_peak()) record_.clear_like_peers();
+  if (record_.peers_peak() > 0 && own.if_noise > record_.peers_peak())
+    record_.set_peers_peak(static_cast<float>(own.if_noise));
   return Judge(work, own, past());
 }
 
-void SizeLimit::BeginAgain(const Piece& work) {
-  if (record_.peers_peak() > record_.if_noise()) SetPast(NoiseOf(record_.peers_peak(), work.steps));
+bool SizeLimit::IsWrongForAnyPhase(const Piece& work, double peak) const {
+  if (record_.has_lead() && record_.like_peers() < kProvenAfter) return false;
+  return work.size > kTimesExpected * peak * std::sqrt(work.steps);
 }
 
 bool SizeLimit::IsLike(const SizeLimit& other) const {

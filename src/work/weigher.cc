@@ -97,19 +97,15 @@ Weigher::Testimony Weigher::Hear(const Expected& expected) const {
       pasts.push_back(member.limit.past());
     }
     if (member.limit.was_limited()) continue;
+    heard.peak = std::max<double>(heard.peak, member.limit.record().peers_peak());
     if (is_witness) {
       heard.largest = {std::max(heard.largest.if_agreeing, member.size.if_agreeing),
                        std::max(heard.largest.if_noise, member.size.if_noise)};
       continue;
     }
     heard.some_are_away = true;
-    const double peak = member.limit.record().peers_peak();
-    if (Stays(name, expected)) {
-      heard.some_pause = true;
-      heard.paused_peak = std::max(heard.paused_peak, peak);
-    } else if (member.unheard && round_ - member.round < kRoundsRecalled) {
-      heard.unheard_peak = std::max(heard.unheard_peak, peak);
-    }
+    heard.some_pause |= Stays(name, expected);
+    heard.some_are_unheard |= member.unheard && round_ - member.round < kRoundsRecalled;
   }
   heard.usual = UsualSize(sizes);
   heard.usual_past = UsualSize(pasts);
@@ -120,20 +116,19 @@ double Weigher::Limit(const Contribution& work, Member& member, const Testimony&
   const SizeLimit::Piece piece{work.size, work.steps, work.step};
   SizeLimit& limit = member.limit;
   StepSize usual = testimony.usual;
+  // If it trained on through its judge's restart, its peers are likely to be back soon too.
+  const bool peers_pause = testimony.some_pause || (testimony.some_are_unheard && !work.restarted);
   // Only work that counts in full can acquit a member, so none is its own witness.
   if (limit.was_limited() && testimony.largest.if_noise > 0) {
     usual = {std::min(usual.if_agreeing, testimony.largest.if_agreeing),
              std::min(usual.if_noise, testimony.largest.if_noise)};
   } else if (limit.was_limited() && testimony.some_are_away) {
-    if (work.restarted && !testimony.some_pause) limit.BeginAgain(piece);
-    return limit.Uphold(piece);
+    if (peers_pause || limit.IsWrongForAnyPhase(piece, testimony.peak)) return limit.Uphold(piece);
   }
   const std::vector<const Member*>& witnesses = testimony.witnesses;
   const std::size_t peers = witnesses.size() - (member.size.if_noise > 0 ? 1 : 0);
   if (peers == 0) {
-    // If it trained on through its judge's restart, its peers are likely to be back soon too.
-    const double peak =
-        std::max(testimony.paused_peak, work.restarted ? 0 : testimony.unheard_peak);
+    const double peak = peers_pause ? testimony.peak : 0;
     return witnesses.empty() && peak == 0 ? 1 : limit.JudgeAlone(piece, peak);
   }
   limit.CompareWithPeers(piece, usual);

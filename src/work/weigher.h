@@ -89,8 +89,8 @@ class Weigher {
     StepSize largest;  // Of the witnesses.
     bool some_are_away = false;
     bool some_pause = false;
-    double paused_peak = 0;  // As in SizeLimit::JudgeAlone.
-    double unheard_peak = 0;
+    bool some_are_unheard = false;
+    double peak = 0;  // The largest size that was ever usual.
   };
 
   [[nodiscard]] bool Stays(const std::string& member, const Expected& expected) const;

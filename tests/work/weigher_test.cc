@@ -405,6 +405,43 @@ TEST(SizeLimit, AMendedMemberMayBeginANewPhaseAlone) {
   }
 }
 
+TEST(SizeLimit, APhaseThatBeginsAtTheEndOfADecayCountsOnceTheLastHasLeft) {
+  for (const std::ptrdiff_t each : {1, 2, 3}) {
+    Members all(2 * each);
+    all.only_pause = false;
+    for (const auto& [last, next] : {std::pair(1.0, 0.0), {0.001, 0}, {0.001, 1}, {0, 1}}) {
+      std::fill(std::fill_n(all.rates.begin(), each, last), all.rates.end(), next);
+      EXPECT_EQ(all.Limited(80).back(), last * next > 0 ? 80 : 0) << each;
+    }
+  }
+}
+
+TEST(SizeLimit, APeerThatHungInTheWarmUpLimitsNoSizeThatHasCountedSince) {
+  Members all(3);
+  all.rates = {0.01, 0.01, 0};
+  all.Limited(10);
+  for (int round = 1; round <= 100; ++round) {
+    all.rates = {0, 0.01 * round, 0};
+    all.Round();
+  }
+  all.rates = {0, 0, 0};
+  all.Limited(5);
+  all.rates = {0, 0, 1};
+  EXPECT_THAT(all.Limited(20), Each(0));
+}
+
+// They look like sound peers that pause beside a wrong rate.
+TEST(SizeLimit, KnownBugAPhaseThatBeginsAtTheEndOfADecayCountsThoughTheLastStaysJoined) {
+  Members all(3);
+  for (const std::vector<double>& rates :
+       {std::vector<double>{1, 1, 0}, {0.001, 0.001, 0}, {0.001, 0.001, 1}}) {
+    all.rates = rates;
+    all.Limited(40);
+  }
+  all.rates = {0, 0, 1};
+  KnownBug([&] { EXPECT_EQ(all.Limited(40).back(), 0); });
+}
+
 TEST(SizeLimit, TwoMembersThatChangeInEachOthersPauseAreFreeOnceTheyMeet) {
   Members all(2);
   all.Limited(40);

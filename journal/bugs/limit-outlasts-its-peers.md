@@ -1,0 +1,16 @@
+# A limit that outlasted its peers cut sound work
+
+**Found by** an independent test of [the fix for pauses](pause-ends-the-limit.md), which caused it.
+
+**How it showed.** A next phase that began 60 steps before the last one's decay ended was cut to 0.0001 for all its length. A sound site stayed limited after its faulty peer was removed.
+And a peer that hung in its warm-up got the only working site limited.
+
+**Cause.** Peers that had left upheld any limit. The way out knew only the sizes that the member, or its pausing peer, had seen itself. We had expected that cost only beside a single faulty peer.
+
+**Fix.** The peak is now the run's, and follows work that passes alone. Once the peers have left, a limit stands only on work of over 5 times that peak. It also ends if it came from a single peer that the member was never like.
+
+**Tests.** `SizeLimit.APhaseThatBeginsAtTheEndOfADecayCountsOnceTheLastHasLeft` and the one after it.
+
+**Cost.** A wrong site that outlasts its peers passes once its schedule has brought it under that bar.
+
+**What stays.** If the last phase's sites stay joined and idle, the limit stands, since they look like peers that pause. The test after those two is expected to fail.
