@@ -26,7 +26,7 @@ A frozen verdict needs ways out:
 
 - If no member counts in full, all are judged as usual. Otherwise two sites that change in each other's pause would hold each other for ever.
 - Peers that left are forgotten after 1,000 rounds.
-- A site that starts again after all have left may have any size that was once usual. Its frozen past may be from the end of a decay, and a mended site would stay limited through a new phase.
+- Once all have left, a member may have any size that was once usual. At first only one that started again could, which [cut sound work](bugs/limit-outlasts-its-peers.md). Its frozen past may be from the end of a decay, and a mended site would stay limited through a new phase.
 
 ## A rate that goes wrong while the peers are away
 

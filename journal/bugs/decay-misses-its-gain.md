@@ -9,6 +9,7 @@
 **Fix.** The hub divides by the gain that the open delta will get: the cluster file's, or 1 in an outage. An outage shows only after 45 steps, so the next round also takes what the open delta had left to the gain. The same test now gives 1.00.
 
 **Not built.** Giving decay back when a region learns that it was cut off alone. That would scale up weights which sites train from. Such a delta counts for at most S + 1 versions, so its surplus decay is bounded.
+That is a new, open bug. An independent test measured 2.7 times the decay at an S of 12 or 30, where 0.3.0 had about 1, and 1.2 times at the default S. A cut-off hub can't tell whether the others go on.
 
 **What stays.** A closing or an outage pays M out at `lead`, and not at `gain`. With several regions, the decay that M then holds acts down to half as much, exactly as the work beside it does. That fits an earlier suspect, whose decay was off by 8%.
 
