@@ -24,3 +24,4 @@ with a proof that the restarted rank could have no part in it. That failed 1 see
 Taking the site's own decision out mended it: 600 seeds pass.
 
 **Limit.** A rank whose update is in no version, and whose peers have ended, gets no fate, since they might have heard a refusal. Its `leave` fails at its time limit.
+`test_a_rank_learns_its_updates_fate_though_its_hub_and_its_peer_ended` is expected to fail. Its rank had no receipt, and no fate after 80 s. One that had its receipt did learn of the loss.

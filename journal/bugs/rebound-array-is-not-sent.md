@@ -22,3 +22,6 @@ An array that only ever lay in a nameless dict passes, since such a program only
 The first form missed the variable: a cycle of frames in `Ending` kept the caller's dict alive until the next collection. The tests are in `test_rebinding.py`.
 
 **Open again,** since a rule in the manual is no fix. [A sound loop looks the same](../contracts.md#what-cant-be-known). Expected to fail: `test_leaving_confirms_no_steps_that_were_made_on_another_array`.
+
+An independent test found that an array from `safetensors.numpy.load_file` is a view, so the guard misses it, and `leave` confirmed 100 steps that the export lacked.
+Counting the references to each base might mend that, and has not been tried. `test_a_loop_that_rebinds_a_loaded_array_is_stopped` is expected to fail.

@@ -7,7 +7,7 @@
 **Cause.** Such a scaler never calls the optimizer, so no hook ran, and the batch looked like an accumulated one.
 
 **Fix.** The site stands around `GradScaler.step` and `update`, and around the step of those two stacks' optimizers. A round in which none of the site's optimizers ran is a skip.
-Loops that follow the old manual also call `give_back` then. With `per_step` that would skip the next step's batches too, so the first such call after a skip does nothing.
+Loops that follow the old manual also call `give_back` then. With `per_step` that would skip the next step's batches too, so the first such call after a skip does nothing, [until the loop has another batch](give-back-after-a-dropped-step.md).
 
 **Test.** `test_a_step_that_the_scaler_skips_gets_one_more_try` and `test_a_batch_comes_again_if_a_stacks_optimizer_skips_its_step`.
 

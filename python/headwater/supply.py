@@ -87,7 +87,8 @@ class Supply:
         self._unreached: list[Taken] = []  # Those at the last step.
         self.iteration = 0  # The number of the only one that may take batches.
         self._has_stepped = self._has_run_out = False  # In that iteration.
-        self._has_skipped = False  # By itself, since the last step.
+        # How many batches the loop had left after a skip, which it may yet call give_back for.
+        self._left_by_skip: int | None = None
         self._has_failed_read = False  # Of which the other ranks don't know.
         self._open()
 
@@ -175,7 +176,7 @@ class Supply:
     def on_step(self, has_tokens: bool) -> None:
         """Comes right before the library's step. A batch with no tokens goes with the next one."""
         with self._lock:
-            self._has_stepped, self._has_skipped = True, False
+            self._has_stepped, self._left_by_skip = True, None
             if has_tokens:
                 self._check_step()
                 self._use_received()
@@ -188,19 +189,21 @@ class Supply:
             for taken in () if is_sure else self._untrained():
                 self._doubt(taken)
             self._skip(slice(self._trained, self._reached(self._trained + self.per_step)))
+            self._left_by_skip = self._in_hand()
 
-    def on_dropped_step(self) -> None:
-        """The steps that have yet to be counted never will be."""
+    def on_dropped_step(self, is_skip: bool) -> None:
+        """The steps that have yet to be counted never will be. The loop can see only a skip."""
         with self._lock:
             dropped, self._trained = self._trained, 0
             self._skip(slice(dropped))
+            self._left_by_skip = self._in_hand() if is_skip else None
 
     def give_back(self) -> None:
         """The loop says so, perhaps of a step that the site has already seen it skip."""
         with self._lock:
-            if not (self._has_skipped and self.per_step):
+            if not (self.per_step and self._may_be_at_skip()):
                 self.on_skipped_step()
-            self._has_skipped = False
+            self._left_by_skip = None
 
     def close(self) -> None:
         with self._lock:
@@ -246,6 +249,15 @@ class Supply:
     def _holds_any(self) -> bool:
         return bool(self._ahead or self._received)
 
+    def _in_hand(self) -> int:
+        return max(0, len(self._received) - self.held_back())
+
+    def _may_be_at_skip(self) -> bool:
+        """The loop is past a skipped step once its own thread has got another batch."""
+        if self._left_by_skip is None:
+            return False
+        return self._in_hand() <= self._left_by_skip or bool(self._receivers - {_loops_thread()})
+
     def _doubted(self) -> list[Taken]:
         """Those that the loop may have gradients of. It may as well have dropped them."""
         if self._received == self._unreached and not self._has_run_out:
@@ -274,6 +286,7 @@ class Supply:
         """Ends the iteration. The next one is that of `heir`."""
         self.iteration += 1
         self._has_stepped = self._has_run_out = self._has_failed_read = False
+        self._left_by_skip = None
         self._receivers.clear()
         for taken in self._doubted():
             self._doubt(taken)
@@ -312,8 +325,7 @@ class Supply:
         return slice(count)
 
     def _skip(self, which: slice) -> None:
-        self._has_stepped = self._has_skipped = True
-        self._has_failed_read = False
+        self._has_stepped, self._has_failed_read = True, False
         self._skip_received(which)
 
     def _skip_received(self, which: slice) -> None:
@@ -322,7 +334,7 @@ class Supply:
 
     def _reached(self, most: int) -> int:
         """How many of the received batches the loop has worked on. `most` is for `per_step`."""
-        reached = max(0, len(self._received) - self.held_back())
+        reached = self._in_hand()
         self._unreached = self._received[reached:]
         return min(reached, most) if self.per_step else reached
 

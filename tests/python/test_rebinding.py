@@ -6,6 +6,7 @@ import pytest
 from headwater import ArraySite
 from known_bug import known_bug
 from local_run import PATIENCE_S
+from safetensors.numpy import load, save
 
 
 def ones(count=300):
@@ -59,6 +60,17 @@ def test_leaving_confirms_no_steps_that_were_made_on_another_array(plain_run):
     found = plain_run.exported()["w"]
     with known_bug("a loop that keeps the first array looks like one at a rate of zero"):
         assert found == pytest.approx(weights)
+
+
+def test_a_loop_that_rebinds_a_loaded_array_is_stopped(run):
+    weights = load(save({"w": ones()}))["w"]
+    site = run.join(ArraySite, {"w": weights})
+    weights = weights + 1
+    with (
+        known_bug("such an array is a view", pytest.fail.Exception),
+        pytest.raises(headwater.HeadwaterError, match="only the site still has the array 'w'"),
+    ):
+        site.step()
 
 
 def test_a_load_never_moves_the_run_though_the_loop_begins_no_step(plain_run):

@@ -178,13 +178,16 @@ class TorchSite(Site):
         with self._lock:  # No other thread may hand in the last steps without the edit.
             with self._timed(), self._stopping_on_error():
                 is_work = self._agree_on_weights()
+                masked_step = self._zeros.before_edit()
             yield
             with self._timed(), self._stopping_on_error():
                 self._lacks_edit = True
                 self._follow_model()
                 self._edits.after_writing()
                 if is_work and self._last_tokens and not self._turns:
+                    self._zeros.hide_again(masked_step)
                     self._keep()
+                    self._zeros.show_step()
                     self._held_tokens = 0 if self._has_open_work else self._last_tokens
                     self._phase = Phase.OUTSIDE
 
@@ -294,8 +297,9 @@ class TorchSite(Site):
     def _agree_on_weights(self) -> bool:
         """Between steps, on every rank: whether all that any of them has changed is work."""
         edits = self._edits
-        self._look()
+        left = self._look()
         edits.readings.catch_up()
+        self._zeros.note_masks(left)
         has_load, is_breached = self._ranks.any_has(edits.may_drop_step, edits.was_trust_breached)
         if has_load or self._ranks.apart:
             return False
@@ -345,7 +349,7 @@ class TorchSite(Site):
             tokens = self._count(agreed.tokens)
             self._tie_batches(sum(map(bool, self._unreported)) + 1)
         if not agreed.has_trained:
-            self._drop_step()
+            self._drop_step(is_skip=True)
             self._recover_in_skip()
             return
         if not edits.end_step(agreed.change, agreed.echo, self._run_is_new):
@@ -507,12 +511,12 @@ class TorchSite(Site):
             self._note_work(tokens)
         self._unreported.clear()
 
-    def _drop_step(self) -> None:
+    def _drop_step(self, is_skip: bool = False) -> None:
         self._turns.clear()
         self._unreported.clear()
         self._decay.take()
         for supply in self._supplies.copy():
-            supply.on_dropped_step()
+            supply.on_dropped_step(is_skip)
 
     def _put_back(self) -> None:
         self._lacks_step = True
@@ -525,6 +529,7 @@ class TorchSite(Site):
         """After a change that came to light a step late, the device has a merge to make up."""
         if self._memory.on_device and self._edits.was_trust_breached:
             self._edits.was_trust_breached, self._held_tokens = False, self._sealed_tokens
+            self._zeros.drop_step()
             if not was_load and not is_leaving:
                 self._memory.on_device.refresh()
             self._memory.on_device.release(was_load)

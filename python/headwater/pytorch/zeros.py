@@ -14,6 +14,7 @@ from headwater.pytorch.holdings import Holding
 from headwater.pytorch.samples import Flags, Values
 
 WATCHED_ZEROS = 16
+ByHolding = list[tuple[Holding, torch.Tensor]]
 
 
 class FewZeros:
@@ -46,7 +47,8 @@ class MaskedZeros:
         by_tensor = {holding.tensor: holding for holding in holdings}
         self._holdings = [by_tensor[parameter] for parameter in edits.parameters]
         self._zeros: dict[int, torch.Tensor] = {}  # Where each parameter began this step at zero.
-        self._hidden: list[tuple[Holding, torch.Tensor]] = []
+        self._hidden: ByHolding = []
+        self._kept_back: ByHolding = []  # Between steps: where only the model has the last step.
         self._masked: set[int] = set()
         self._tried: set[int] = set()  # A step has moved some of their zeros.
         self._began = edits.latest
@@ -57,11 +59,11 @@ class MaskedZeros:
 
     def before_step(self, left: Values) -> None:
         """`left` is the sample from before the edits' last look."""
+        self._kept_back.clear()
         now = self._edits.latest
         if self._masked:  # A step that moved no zero says nothing.
             self._masked -= self._having((self._began == 0) & (now != 0))
-        if now is not left:
-            self._masked |= self._having((now == 0) & (left != 0))
+        self.note_masks(left)
         self._began = now
         self._few = {at: few for at, few in self._few.items() if not few.began.all()}
         self._read_few(has_stepped=False)
@@ -69,6 +71,10 @@ class MaskedZeros:
         for index in self._masked.union(thinly):
             if index not in self._zeros:
                 self._zeros[index] = self._holdings[index].local == 0
+
+    def note_masks(self, left: Values) -> None:
+        if (now := self._edits.latest) is not left:
+            self._masked |= self._having((now == 0) & (left != 0))
 
     def may_be_undone(self) -> bool:
         """Whether this step is the first to move a tensor's zeros. Only the next shows a mask."""
@@ -81,23 +87,37 @@ class MaskedZeros:
 
     def hide_step(self) -> None:
         for index, zeros in self._zeros.items():
-            holding = self._holdings[index]
-            self._hidden.append((holding, holding.local.where(zeros, 0)))
-            holding.local.masked_fill_(zeros, 0)
+            self._hide(self._holdings[index], zeros)
+
+    def before_edit(self) -> ByHolding:
+        """What the library lacks of the last step."""
+        kept_back, self._kept_back = self._kept_back, []
+        return [(holding, holding.local.where(places, 0)) for holding, places in kept_back]
+
+    def hide_again(self, steps: ByHolding) -> None:
+        """A value that the edit has changed is work."""
+        for holding, step in steps:
+            self._hide(holding, holding.local == step)
 
     def show_step(self) -> None:
         """Comes after any merge, and before replicas get each other's parts."""
         for holding, step in self._hidden:
+            self._kept_back.append((holding, (holding.local == 0) & (step != 0)))
             holding.local.add_(step)
         self._hidden.clear()
 
     def drop_step(self) -> None:
-        """The weights were reset."""
+        """The weights were reset, or have made up a merge."""
         self._hidden.clear()
+        self._kept_back.clear()
 
     def end_step(self) -> None:
         self.show_step()
         self._zeros.clear()
+
+    def _hide(self, holding: Holding, places: torch.Tensor) -> None:
+        self._hidden.append((holding, holding.local.where(places, 0)))
+        holding.local.masked_fill_(places, 0)
 
     def _read_few(self, has_stepped: bool) -> None:
         for few in self._few.values():

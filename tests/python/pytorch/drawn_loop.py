@@ -62,7 +62,7 @@ class Job:
                 if (step := step + 1) > steps:
                     self.stop(indices)
                 # A sample that fails twice isn't tried again. A load may drop the steps beside it.
-                may_fail = failed_at + 2 < step < min(steps - 2, 20)
+                may_fail = 1 < step < min(steps - 2, 20)
                 may_fail &= untried >= {*indices, *earlier}
                 mishaps = ["skip", "load", "load in closure", None, None]
                 if mishap := self.draw.choice(mishaps) if may_fail else None:

@@ -247,6 +247,38 @@ def follow_timeout():
     site.leave(120)
 
 
+def short_timeout():
+    distributed_c10d._set_pg_timeout(timedelta(minutes=5))
+    site, step = join_sum(Sum())
+    step()
+    if dist.get_rank() == 0:
+        print(site._ranks._control._get_backend(torch.device("cpu")).options._timeout.seconds)
+    site.leave(120)
+
+
+def freeze_a_stage():
+    """The first stage trains nothing. If it can't join, the launcher ends the second."""
+    stage = Sum().requires_grad_(dist.get_rank() > 0)
+    join_sum(nn.ModuleDict({f"stage{dist.get_rank()}": stage}))[0].leave(120)
+
+
+def prune_apart():
+    """Rank 1 prunes its copy, and rank 0 prints what it is told."""
+    model = Sum()
+    model.v = nn.Parameter(torch.ones(64))
+    site, step = join_sum(model)
+    for _ in range(5):
+        step()
+    if dist.get_rank() == 1:
+        model.w.data[:128] = 0
+    with pytest.raises(headwater.HeadwaterError, match="changed outside") as raised:
+        for _ in range(2):
+            step()
+    if dist.get_rank() == 0:
+        print(raised.value)
+    site.leave(120)
+
+
 def differ():
     """Like two stages of a pipeline, whether or not they start from the same seed."""
     model = Sum()
@@ -305,5 +337,6 @@ if __name__ == "__main__":
     tasks |= {"end-apart": end_apart, "end-apart-mid-step": end_apart_mid_step}
     tasks |= {"count-apart": count_apart, "timeout": follow_timeout, "edit-last": edit_last}
     tasks |= {"edit-apart": edit_apart, "edit-alone": edit_alone, "fork": fork_afterwards}
+    tasks |= {"short-timeout": short_timeout, "frozen": freeze_a_stage, "prune-apart": prune_apart}
     tasks.get(sys.argv[2], lambda: main(*sys.argv[1:]))()
     dist.destroy_process_group()

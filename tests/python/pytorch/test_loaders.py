@@ -1,7 +1,7 @@
 """The run hands out the data to PyTorch's loaders."""
 
 import sys
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from itertools import islice
 from pathlib import Path
 
@@ -11,8 +11,9 @@ import torch
 from accelerate import Accelerator
 from command import objects
 from headwater import Data
+from known_bug import known_bug
 from local_run import output_of
-from loops import Climber
+from loops import Climber, make_model
 from torch.utils.data import DataLoader
 from trials import launch
 
@@ -101,6 +102,35 @@ def test_a_step_that_the_scaler_skips_gets_one_more_try(run, caplog, kind):
     assert sorted(tried) == sorted([*range(12), 0, 1, 5])
     assert in_ledger(run) == [*range(5), *range(6, 12)]
     assert "gives up on sample 5" in caplog.text
+
+
+@pytest.mark.parametrize("way", ["plain", "accelerate", "queue"])
+@pytest.mark.parametrize("mishap", ["load", "overflow", "fused overflow"])
+def test_with_per_step_the_batch_after_a_dropped_step_can_be_given_back(run, mishap, way):
+    model, scaler = make_model(), torch.amp.GradScaler("cpu")
+    optimizer = torch.optim.SGD(model.parameters(), 0.001, fused="fused" in mishap)
+    climber = Climber(run, model, optimizer)
+    source = batches = climber.site.batches(Data.of(ROWS), 4, per_step=1)
+    if way == "accelerate":
+        source = Accelerator(cpu=True).prepare(DataLoader(ROWS, batch_sampler=batches))
+    got, trained = islice(source, 8), []
+    for number, batch in enumerate([*got] if way == "queue" else got):
+        if number == 3 and mishap == "load":
+            model.load_state_dict({"w": model["w"] - 1})
+            climber.climb(1)
+        elif number == 3:
+            scaler.scale(model["w"].sum() * torch.inf).backward()
+            scaler.step(optimizer)
+            scaler.update()
+        elif number == 4:
+            batches.give_back()
+        else:
+            trained += map(int, batch)
+            climber.climb(1)
+    climber.site.leave()
+    done, is_hidden = in_ledger(run), way == "queue" and mishap != "load"
+    with known_bug("the call may mean the scaler's skip") if is_hidden else nullcontext():
+        assert done == sorted(trained)
 
 
 @pytest.mark.parametrize("skipped", [0, 1])

@@ -2,6 +2,7 @@
 
 import copy
 import pickle
+from contextlib import nullcontext
 from unittest.mock import Mock
 
 import headwater
@@ -566,6 +567,43 @@ def test_a_model_that_was_pruned_before_joining_is_exported_with_exact_zeros(tmp
         weights = [loop.finish()["w"] for loop in loops][-1]
     assert not weights[~mask.cpu()].any()
     assert (weights - first_weights())[mask.cpu()].min() > 10 * RATE
+
+
+@pytest.mark.parametrize("edit", ["other", "revive", "scale"])
+def test_a_last_edit_lets_no_step_through_a_mask(plain_run, device, edit):
+    mask, model = (torch.arange(256) % 5 == 0).to(device), make_model("w", "v").to(device)
+    model["w"].data.mul_(mask)
+    loop = Climber(plain_run, model)
+
+    def edit_and_mask():
+        for _ in range(2):
+            with loop.site.editing():
+                model["v"].add_(RATE)
+                model["w"].mul_(0.999 if edit == "scale" else 1)
+                if edit == "revive" and loop.site._steps == 20:
+                    model["w"][1], mask[1] = 0.5, True
+        model["w"].mul_(mask)
+
+    loop.climb(20, after=edit_and_mask)
+    weights = loop.finish()
+    assert_climbed(plain_run, weights["v"], 60)
+    assert weights["w"][1] == pytest.approx(0.5 * (edit == "revive"), abs=0.01)
+    with known_bug("what an edit changes is work") if edit == "scale" else nullcontext():
+        assert not weights["w"][~mask.cpu()].any()
+
+
+def test_a_mask_is_seen_though_an_edit_always_follows_it(run, device):
+    mask, model = (torch.arange(256) % 5 == 0).to(device), make_model("w", "v").to(device)
+    model["w"].data.mul_(mask)
+    loop = Climber(run, model)
+
+    def mask_and_edit():
+        model["w"].mul_(mask)
+        with loop.site.editing():
+            model["v"].add_(RATE)
+
+    step_until(lambda: loop.site.version.number > 4, lambda: loop.climb(5, after=mask_and_edit))
+    assert not loop.finish()["w"][~mask.cpu()].any()
 
 
 def test_steps_that_move_nothing_let_none_through_a_mask(run):

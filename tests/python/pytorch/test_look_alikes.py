@@ -40,6 +40,14 @@ def test_new_values_for_one_row_are_named_and_not_sent(plain_run, place, value):
     assert torch.allclose(loop.finish()["weight"], first + 20 * RATE, atol=RATE)
 
 
+def test_a_large_clip_that_the_loop_does_not_announce_is_work(plain_run):
+    loop = Climber(plain_run, make_model("w", "v"))
+    loop.climb(20)
+    loop.model["w"].data.mul_(0.5)
+    with known_bug("QK-clip writes as pruning does", headwater.HeadwaterError):
+        loop.climb(2)
+
+
 def test_a_load_of_a_few_rows_through_data_never_moves_the_run(plain_run):
     loop = Climber(plain_run, nn.ParameterDict({"w": torch.zeros(5000, 8)}))
     for step in range(61):

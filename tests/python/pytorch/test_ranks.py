@@ -6,16 +6,21 @@ import headwater
 import torch
 from headwater.pytorch.ranks import LACKS_MODEL, Ranks, Vote
 from headwater.records import Plan
+from known_bug import known_bug
 from local_run import PATIENCE_S, output_of, step_until
 from loops import assert_climbed, exported, first_weights
 from rank import make_model
 from safetensors.torch import load_file
 
 
-def torchrun(run, ranks, *words, region="north"):
+def start_ranks(run, ranks, *words, region="north"):
     launcher = ["-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"]
     script = Path(__file__).with_name("rank.py")
-    process = run.python(*launcher, f"--nproc-per-node={ranks}", script, *words, region=region)
+    return run.python(*launcher, f"--nproc-per-node={ranks}", script, *words, region=region)
+
+
+def torchrun(run, ranks, *words, region="north"):
+    process = start_ranks(run, ranks, *words, region=region)
     assert "joined" in process.stdout.readline(), process.communicate()[1]
     return process
 
@@ -99,6 +104,27 @@ def test_sharded_ranks_report_weight_decay_and_stop_together_at_an_edit(plain_ru
 
 def test_a_sites_own_groups_have_the_jobs_timeout(run):
     output_of(torchrun(run, 2, "none", "timeout"))
+
+
+def test_ranks_wait_for_a_hung_one_no_longer_than_the_job_does(run):
+    timeout_s = int(output_of(torchrun(run, 2, "none", "short-timeout")).split()[-1])
+    with known_bug("the floor for downloads holds at every step"):
+        assert timeout_s == 300
+
+
+def test_a_pipeline_with_a_frozen_stage_joins(run):
+    ranks = start_ranks(run, 2, "none", "frozen")
+    errors = ranks.communicate(timeout=2 * PATIENCE_S)[1]
+    assert ranks.returncode == 0 or "no parameter with requires_grad" in errors, errors
+    with known_bug("a rank's part is judged as if it were the model"):
+        assert ranks.returncode == 0
+
+
+def test_the_advice_after_another_ranks_edit_has_no_made_up_name(run):
+    told = output_of(torchrun(run, 2, "none", "prune-apart"))
+    assert "changed outside" in told
+    with known_bug("only the rank with the edit knows the name"):
+        assert "buffers=['a parameter on another rank']" not in told
 
 
 def test_ranks_with_different_plain_tensors_are_stopped(run):

@@ -7,6 +7,7 @@ import pytest
 import torch
 from headwater.pytorch.optimizers import Optimizers
 from headwater.pytorch.tensors import Inventory
+from known_bug import known_bug
 from local_run import LocalRun, step_until
 from loops import RATE, Climber, first_weights, make_model
 from torch import nn, optim
@@ -260,6 +261,13 @@ def test_a_fused_decay_in_bf16_is_stopped_before_a_warm_up_has_moved_anything(ru
     with pytest.raises(headwater.HeadwaterError, match=r'fused=False.*optim="adamw_torch"'):
         loop.climb(1)
     assert not loop.optimizer.state
+
+
+def test_a_fused_optimizer_may_decay_bf16_parameters(run):
+    model = make_model().bfloat16()
+    loop = Climber(run, model, optim.AdamW(model.parameters(), RATE, fused=True))
+    with known_bug("no one share describes that decay", headwater.HeadwaterError):
+        loop.climb(1)
 
 
 def test_a_fused_step_may_have_bf16_parameters_with_no_decay_or_that_are_not_shared(run):

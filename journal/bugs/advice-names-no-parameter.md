@@ -1,0 +1,11 @@
+# After an edit on one rank, the others' advice names no parameter (open)
+
+**Found by** a review of the open bugs.
+
+**How it showed.** The other ranks' error advised `buffers=['a parameter on another rank']`.
+
+**Cause.** Ranks share only the kind of a change. `Edits::NameIn` has a phrase for a name that it lacks, and `Edits::Settle` puts that into its advice.
+
+**Left to do.** Send the reader to the other rank's error, which has the name. No fix has been tried.
+
+**Test.** `test_the_advice_after_another_ranks_edit_has_no_made_up_name` is expected to fail.

@@ -1,0 +1,16 @@
+# An `editing` block put masked weights into the export (partly open)
+
+**Found by** an independent test of [the fixes to last edits](busy-rank-sends-half-an-edit.md), which caused the first case.
+
+**How it showed.** The last step was followed by a block that clipped another tensor, and then by the mask. In the export, 984 of 1,031 masked weights weren't zero, by up to one step.
+With the mask before the block at every step, none was zero, in 0.3.0 too.
+
+**Cause.** A block's end now copies the model to the library, and it didn't [hide the step that the mask would undo](mask-is-not-exact-in-exports.md). And the block's own look used up the change by which the site learns of a mask.
+
+**Fix.** The site remembers where it hid the last step, and hides it again unless the block has changed that value. Hiding all such values would drop an edit that revives a weight. The block's look notes masks too. Both cases now export exact zeros.
+
+**What is left.** If the last block scales the masked tensor itself, and the mask comes after the block, the masked values keep one step. Their change looks like that of a revived weight.
+
+**Test.** `test_a_last_edit_lets_no_step_through_a_mask`, whose scaling case is expected to fail, and `test_a_mask_is_seen_though_an_edit_always_follows_it`.
+
+**Cost.** Between steps, a byte for each value of a masked tensor, and three more passes over such a tensor in each step. The time was not measured.

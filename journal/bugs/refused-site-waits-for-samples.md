@@ -1,0 +1,11 @@
+# A site that is refused while it waits for samples hangs, and never says why (open)
+
+**Found by** an independent test of the clients.
+
+**How it showed.** A site waited in `site.batches` for a peer's last batch, and its credential was revoked meanwhile. It still polled 60 s later, and had only logged that it lost the hub. A site that was making steps got `RefusedError`.
+
+**Cause.** Only `Step` and `WaitUntil` look at a refusal. A wait makes a step only if its plan has something to do, so `Supply.take` has no way out. Neither has a C++ loop that waits on `kEnding`.
+
+**Left to do.** End each wait with a whole step. No fix has been tried, as for [the other stalls](supply-stalls.md).
+
+**Test.** `test_a_site_that_is_refused_while_it_waits_for_samples_says_so` is expected to fail.
