@@ -7,6 +7,7 @@
 **Fix.** Such a value goes as a stand-in, like those of version 0. The largest and lowest fp32 and bf16 got stand-ins too. In a mean, any ordinary value takes a stand-in's place, as it did when that was left out.
 
 **Tests.** `test_a_buffer_may_go_back_to_the_extreme_value_that_it_began_with` and `test_an_extreme_value_has_no_part_in_the_mean_of_sites_buffers`.
+Two tests of `Weights` pinned the old snapshot, and failed. One now expects the stand-in, and the other that a third site still gets every bit.
 
 **Cost.** If only sites whose observer has seen nothing are in a version, the version has their infinity. Finite first values always behaved so.
 

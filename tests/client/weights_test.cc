@@ -280,7 +280,12 @@ void ExpectItArrivesBitForBit(std::vector<T> values, DType dtype) {
   EXPECT_EQ(std::memcmp(values.data(), others.data(), values.size() * sizeof(T)), 0);
   std::vector<float> next = model;
   ApplyWrites(second.Seal(), next);
-  EXPECT_EQ(next, model);
+  // A snapshot may put a stand-in in a value's place, so a later site says what `next` holds.
+  std::vector<T> later(values.size(), T{1});
+  Rank third({Whole("table", later, dtype, true)});
+  third.weights.TakeWhole(third.Model(next), 0);
+  third.weights.Reset();
+  EXPECT_EQ(std::memcmp(values.data(), later.data(), values.size() * sizeof(T)), 0);
 }
 
 TEST(Weights, AConstantBufferOfAnyTypeArrivesBitForBit) {
@@ -308,12 +313,13 @@ TEST(Weights, ACountThatGrowsPast24BitsIsSentExactly) {
   EXPECT_EQ(std::accumulate(terms.begin(), terms.end(), 0.0), count[0]);
 }
 
-TEST(Weights, ASnapshotLeavesOutHugeValuesThatTheLoopHasNotChanged) {
+TEST(Weights, ASnapshotHasNoHugeValueThatTheLoopHasNotChanged) {
+  constexpr float kStandsForInfinity = 0x1.000102p-100F;
   std::vector<float> least{INFINITY, INFINITY, -3e38F, 3e38F};
   Rank rank({Whole("least", least, DType::kFloat32, true)});
   least[1] = 2;
   least[3] = 1e30F;
-  EXPECT_THAT(rank.Snapshot(4), testing::ElementsAre(7, 2, 7, 1e30F));
+  EXPECT_THAT(rank.Snapshot(4), testing::ElementsAre(kStandsForInfinity, 2, 7, 1e30F));
 }
 
 TEST(Weights, AnFp8BufferMatchesOnlyItsOwnTypeAndAnyOtherFloatMatchesAll) {

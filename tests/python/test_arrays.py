@@ -398,8 +398,8 @@ def test_a_loop_that_edits_its_weights_after_every_step_keeps_its_writes_to_buff
 
 @pytest.mark.parametrize("is_in_place", [False, True])
 def test_a_loop_whose_steps_never_reach_its_arrays_is_told(run, caplog, is_in_place):
-    weights = filled(1)
-    site = run.join(ArraySite, {"w": weights})
+    weights = first = filled(1)  # If the loop kept no such name, its first step would raise.
+    site = run.join(ArraySite, {"w": first})
     for _ in range(16):
         weights = np.add(weights, 1, out=weights if is_in_place else None)
         site.step()
