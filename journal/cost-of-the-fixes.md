@@ -39,3 +39,15 @@ the arrears and the residuals' copies, but it needs 4% more. The likely cause is
 
 An earlier comparison, of a084b7d on seeds 21 to 23, gave no times. Its host withheld about half of the CPU, so sites were busy for 0.43 to 0.80 of the time, and no run of either commit reached the target in 135 s.
 All six runs kept the promises.
+
+## The fixes after 0.3.0
+
+Hubs now compute each version twice, and sites make one more pass over each update. Commit 315192df took turns with 0.3.0 on an otherwise idle machine of 32 cores, with `bench/run main-job plain --seeds N`.
+
+| Seconds to the target | Seed 201 | Seed 202 | Seed 203 |
+|---|---|---|---|
+| 0.3.0, f12d6084 | 103.5 | 107.3 | 103.6 |
+| 315192df | 100.9 | 106.2 | 103.7 |
+
+No run broke a promise. Sites were busy for 0.970 to 0.973 of the time before, and 0.967 to 0.973 after. So this job shows no cost. Its model has only 10M values, and
+[the second computation](bugs/memory-error-is-served.md) takes a hub of 100M values from about 0.71 to 1.06 s of CPU for each version. The target is judged on running versions, so it doesn't show the closing version's higher loss.

@@ -140,6 +140,27 @@ Masked values and idle rows were exact in exports and at sites, in runs of 1 to 
 
 **Not shown.** Whitened matrices, disk damage, real power cuts, and the loss after a rejoin.
 
+## The checks after 0.3.0
+
+**On 0.3.0 itself,** an independent test recorded twelve runs with 1,084 faults and actions. It added chains of relays, slow disks during changes of voters, edits of the cluster file and damaged disks.
+Nothing was lost, doubled or reordered, and the budgets held. Under slow disks, versions had gaps of 14 and 17 s. Hubs on five instruction sets gave equal digests. After three runs past a snapshot,
+listings of the ledger from different hubs differed, probably by a last entry. That was not confirmed.
+
+**On commit 1daad27a,** four runs had 330 faults. One met the known late undo of a rewind. Three raised alarms on P9, which came from the checker: it took every file in `headwater data --samples` for done,
+and that list now also has unfinished files, which are marked so. Once the checker left those out, the same records passed. The developer of that change proposed the correction, and another made it.
+
+**Leads that nobody has tried:**
+
+- A branch on the main run's addresses may send `restore` to the main run.
+- A delayed `unpin` or `release` may override a later command, and repeating an interrupted `restore` may lose the first one's undo.
+- `remove-region` with all hubs stopped may remove a promoted voter.
+- A run from an unclosed backup may never close without more training.
+- Seen once: the restart of a hub that was left behind slowed the run tenfold for 15 s. Wide regions behind a thin relay had fetched nothing after 120 s.
+- Seen once: `catch_up` reached 100 while the run stood at 10, by counting refused steps. A `ChainedScheduler` that was made after its optimizer's load had a tenth of its rate.
+- Seen once: Lightning with `limit_train_batches` and accumulation never trained its last batch. A SAM closure that reloads BatchNorm's statistics lost 2 of 60 steps, which is new since 0.3.0.
+- A lone site's receipt sometimes says that its update was rebased to 0.83.
+- On a device, a load that is noticed one step late may lose a batch.
+
 ## The third audit, for release 0.2.0
 
 The audit learned to restore a version, to cut a budget to an eighth so that sites train from a sketch, and to follow each update's fate.
