@@ -19,6 +19,7 @@ We recorded ten runs of `bench/client/broken.py` on real hubs, with all sites tr
 Peers oppose other data only once the model is learning it, and its loss then falls. So two patterns count:
 
 - **The loss climbs while the site is opposed,** with no jump, to twice the highest of its peers' in 64 steps. A faint opposition needs three times. Theirs must not have risen, as it does if they change their data.
+  A rise before the opposition [doesn't count](bugs/blend-is-taken-for-a-wrong-sign.md).
 - **The site turns into its neighbours' mirror, and keeps their loss.** New data on either side would part the losses.
 
 A site whose loss doesn't fall in quarantine is released after 32 steps.

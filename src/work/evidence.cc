@@ -118,6 +118,13 @@ std::optional<double> FootOfHiddenClimb(const std::vector<double>& losses) {
   return climbs ? std::optional(best) : std::nullopt;
 }
 
+// Whether the site was compared with others, and went against none of them.
+bool IsUnopposed(const Stint& stint) {
+  const std::optional<Reading>& near = stint.readings[Stint::kNeighbours];
+  const std::optional<Reading>& far = stint.readings[Stint::kOtherRegions];
+  return (near || far) && near.value_or(Reading()).own >= 0 && far.value_or(Reading()).own >= 0;
+}
+
 // Whether the site agreed with its neighbours, and has turned into their mirror. New data on either
 // side would have shown in the losses. Requires kRecentStints.
 bool HasTurnedRound(const std::deque<Stint>& stints) {
@@ -148,6 +155,13 @@ bool HasTurnedRound(const std::deque<Stint>& stints) {
 }  // namespace
 
 Fault Evidence::Accuses(Stint stint) {
+  // A wrong sign turns against its peers before its loss rises, and new data only afterwards. So a
+  // climb counts only from the last loss after which nobody opposed the site.
+  if (IsUnopposed(stint)) {
+    for (Losses& earlier : losses_) {
+      if (earlier.own > 0) earlier.own = std::max(earlier.own, losses_.back().own);
+    }
+  }
   Add(std::move(stint));
   if (full() && Course(/*unknown=*/0) > kLeastCourse) had_course_at_ = stints_.back().own_step;
   had_grain_ = had_grain_ || Grain() > kClearGrain;

@@ -408,6 +408,36 @@ TEST(Jury, ALossThatJumpsFarIsAFaultOnlyIfItGoesOnUp) {
   }
 }
 
+// As measured in transformers: the loss rises with the share of the new data, and the peers begin
+// to undo the site's work only once the model has learnt some of it.
+TEST(Jury, ASiteThatBlendsInHarderDataIsNotRefused) {
+  for (unsigned seed = 0; seed < 12; ++seed) {
+    std::mt19937 dice(seed);
+    Trial trial(1 + seed % 3);
+    if (trial.sites.size() == 1 || seed % 2 == 0) trial.others_agree = 0.15;
+    trial.Run(40);
+    Trial::Site& site = trial.sites[0];
+    site = {.own = 1, .climb = 0.1 * static_cast<double>(2 + dice() % 6)};
+    const int unopposed = 24 + static_cast<int>(dice() % 24);
+    trial.Run(unopposed);
+    site.common = -0.2F;
+    trial.Run(unopposed);
+    site.climb = 0;
+    trial.Run(40);
+    EXPECT_EQ(trial.findings, 0) << seed;
+  }
+}
+
+TEST(Jury, AFlipIsFoundAtASiteThatHasBlendedInHarderData) {
+  Trial trial(3);
+  trial.Run(40);
+  trial.sites[0] = {.own = 1, .climb = 0.1};
+  trial.Run(40);
+  trial.sites[0] = {.common = -0.8F, .own = 1, .climb = 0.5};
+  trial.Run(32);
+  EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kOpposite)));
+}
+
 // Its target moves away from its neighbours' in every step, and the model can't keep up.
 TEST(Jury, KnownBugDataThatKeepsDriftingAwayIsNoFault) {
   Trial trial(3);
