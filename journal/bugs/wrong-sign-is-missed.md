@@ -32,3 +32,4 @@ So we lowered the bar to -0.55 for a share of a third. It found none of three ne
 **Cost.** A site that reports no loss is no longer quarantined for its sign.
 
 **Tests.** `Jury.AFlippedSiteThatRunsOffAtOnceIsFound` and the two after it. `Jury.KnownBugAFlippedSiteThatReportsNoLossIsFound` is expected to fail.
+So is `Jury.KnownBugASlowSiteThatAgreedLessIsFoundOnceItFlips`, whose site has a flat loss and is too faint a mirror. That is our guess at the slow site's miss, and not a replay of it.

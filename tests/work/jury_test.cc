@@ -474,6 +474,17 @@ TEST(Jury, KnownBugAFlippedRegionIsFoundThoughItsLossIsFlat) {
   KnownBug([&] { EXPECT_EQ(trial.broken.size(), 1U); });
 }
 
+// A slow site's gradients are of older weights, so it agrees less, and is a fainter mirror.
+TEST(Jury, KnownBugASlowSiteThatAgreedLessIsFoundOnceItFlips) {
+  Trial trial(3);
+  trial.sites[0] = {.common = 0.08F, .rounds = 3};
+  trial.Run(3 * 40);
+  trial.sites[0].common *= -1;
+  trial.Run(3 * 100);
+  EXPECT_LT(trial.jury.EvidenceOn("0")->agreement().value_or(Reading()).own, -0.1);
+  KnownBug([&] { EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kOpposite))); });
+}
+
 TEST(Swatch, PatchesLieInBlocksOfTheirOwnWithinTheParameters) {
   for (const std::uint64_t blocks : {256UL, 257UL, 1023UL, 78'125UL, 1UL << 33U}) {
     const SwatchPlan plan(blocks * kBlockValues);
