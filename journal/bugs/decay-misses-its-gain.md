@@ -14,5 +14,6 @@ That is a new, open bug. An independent test measured 2.7 times the decay at an 
 **What stays.** A closing or an outage pays M out at `lead`, and not at `gain`. With several regions, the decay that M then holds acts down to half as much, exactly as the work beside it does. That fits an earlier suspect, whose decay was off by 8%.
 
 **Tests.** `test_the_decay_of_an_outage_acts_once` and `test_the_decay_of_the_first_delta_acts_once_under_a_users_rule`.
+`test_the_decay_of_a_cut_off_region_acts_at_most_once` is expected to fail. It measures the decay against the work of the same steps, since the region's share varies from run to run.
 
 **Cost.** One float for each tensor.

@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 from command import objects, output
 from headwater import ArraySite
+from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun, step_until
 
 LOSSLESS = "wan_bits = 32\nlan_bits = 32\nbeat = 0.1"
@@ -105,3 +106,39 @@ def test_the_decay_of_an_outage_acts_once(tmp_path):
         acted = times_decayed(run, decayers, 0.001) / 200
         assert any(entry["outage"] for entry in objects("ledger", run.folder) if entry["version"])
         assert acted == pytest.approx(1, abs=0.05)
+
+
+def test_the_decay_of_a_cut_off_region_acts_at_most_once(tmp_path):
+    """The two sides of the cut take turns, so neither hears the other."""
+    regions = ["north", "east", "south"]
+    run = lossless_run(tmp_path / "run", regions)
+    with run.served_apart() as hubs:
+        north, *others = decayers = [Decayer(run, region) for region in regions]
+
+        def make_versions(count, sites):
+            def train():
+                for each in sites:
+                    each.step()
+                time.sleep(0.03)
+
+            last = sites[0].site.version.number + count
+            step_until(lambda: sites[0].site.version.number >= last, train)
+
+        make_versions(12, decayers)
+        with outage(hubs):
+            for step in range(620):
+                # The first steps fill the deltas that are still sealed as usual.
+                amount = 1e-4 if 20 <= step < 120 else 0
+                north.arrays["w"][0] += amount
+                north.step(amount)
+                time.sleep(0.03 if step < 20 else 0.003)
+            hubs["north"].send_signal(signal.SIGSTOP)
+        make_versions(50, others)
+        hubs["north"].send_signal(signal.SIGCONT)
+        make_versions(12, [*others, north])
+        decays = times_decayed(run, decayers, 1e-4)
+        # The same steps made work, which gets the same share, and a gain of well over 1.5.
+        marked, plain = run.exported()["w"][:2]
+        steps = (marked - plain) / 1e-4
+        with known_bug("a cut-off hub expects the gain of an outage, and gets the usual one"):
+            assert decays < steps / 1.5
