@@ -84,7 +84,7 @@ The stand-in had 300K values, 16 sites and 1,200 steps, on two seeds. At a const
 With a decay, the export went from 1.857 and 1.852 to 1.875 and 1.863. Our guess is that a growing momentum used to inflate M, which helped a model so far from converged.
 Most other decayed jobs lose 0.1% to 0.5% too, and those with little noise or rare words a few percent. Their sites' own models lose as much.
 
-In the bold rows the export is clearly worse than both the old one and the sites' models. The last two are [the open bug of long versions](bugs/long-versions-end-worse.md).
+In the bold rows the export is clearly worse than both the old one and the sites' models. Those of 200 steps a version are [the open bug of long versions](bugs/long-versions-end-worse.md).
 
 | Also tried | Result |
 |---|---|

@@ -52,3 +52,7 @@ Those steps take half a second, so the clock decided how many versions the jump 
 | The largest masked weight in 64 runs, from weights of 1 to 2 | 0.080 | 0.033 | 0.0032 | 0.0011 |
 
 The test now trains until version 80, and allows 1%. It no longer says how near a run of half a second comes, which the manual never promised.
+
+## The suite ran out of ports
+
+Two tests once found no 45 free ports in a row. Each test had kept its ports until its worker ended, and the suite had grown until the range of 22,000 had no such gap left. A test now gives its ports back when it ends.

@@ -131,6 +131,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Two old disks among five voters undid acknowledged versions](former-voters-fork-the-run.md)
 - [An fp16 export had infinities](fp16-export-has-infinities.md)
 - [An fp8 buffer of ones reached another site as 56](fp8-buffer-read-as-number.md)
+- [After a burst of versions, fresh work is discounted (open)](fresh-work-is-discounted.md)
 - [A hub that was frozen or cut off confirmed work that no version could take](frozen-hub-confirms-stale-work.md)
 - [A pipeline with a wholly frozen stage can't join (open)](frozen-stage-cannot-join.md)
 - [FSDP1 could not train with frozen weights, or without sharding](fsdp1-frozen-or-unsharded.md)

@@ -28,3 +28,5 @@ Neither size nor course helps: both kinds of site send 2 to 3 times their peers'
 A site whose data keeps getting harder while its peers undo its work sends the same updates and losses as a flipped one.
 Only its loss without its own work tells them apart, and today a hub learns that only by refusing the work. [Setting the work aside](../sound-evidence.md#data-that-keeps-drifting) is left to try.
 `Jury.KnownBugDataThatKeepsDriftingAwayIsNoFault` is expected to fail.
+
+**Afterwards,** `scenarios/broken.toml` missed its expectation in 3 of 3 runs on a busy machine: the flipped site was quarantined, and the noisy one wasn't. One run before this change had caught both. We haven't shown that the change is the cause.

@@ -1,3 +1,4 @@
+import os
 import socket
 
 import pytest
@@ -12,3 +13,11 @@ def test_a_reserved_port_takes_a_server_and_no_second_reservation(monkeypatch):
     monkeypatch.setattr(ports, "TRIES", 1)
     with pytest.raises(RunError, match="free ports"):
         ports.reserve_ports(1)
+
+
+def test_a_block_gives_its_own_ports_back():
+    before = len(os.listdir("/proc/self/fd"))
+    with ports.releasing_ports():
+        ports.reserve_ports(50)
+        assert len(os.listdir("/proc/self/fd")) > before + 25
+    assert len(os.listdir("/proc/self/fd")) < before + 25

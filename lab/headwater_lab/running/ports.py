@@ -3,7 +3,8 @@
 import random
 import resource
 import socket
-from contextlib import ExitStack, suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
 
 from headwater_lab.errors import RunError
 
@@ -11,7 +12,17 @@ from headwater_lab.errors import RunError
 PORTS = range(10_000, 32_000)
 TRIES = 2000
 
-_reserved = ExitStack()
+_reserved = [ExitStack()]
+
+
+@contextmanager
+def releasing_ports() -> Iterator[None]:
+    """The ports that are reserved in this block are kept only until it ends."""
+    _reserved.append(ExitStack())
+    try:
+        yield
+    finally:
+        _reserved.pop().close()
 
 
 def reserve_ports(count: int) -> range:
@@ -26,6 +37,6 @@ def reserve_ports(count: int) -> range:
                 # In this order, another reservation of the port fails, and a server may listen.
                 holder.bind(("127.0.0.1", port))
                 holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            _reserved.enter_context(holders.pop_all())
+            _reserved[-1].enter_context(holders.pop_all())
             return ports
     raise RunError(f"no {count} free ports in a row from {PORTS[0]} to {PORTS[-1]}")
