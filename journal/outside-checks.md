@@ -157,7 +157,7 @@ and that list now also has unfinished files, which are marked so. Once the check
 - A run from an unclosed backup may never close without more training.
 - Seen once: the restart of a hub that was left behind slowed the run tenfold for 15 s. Wide regions behind a thin relay had fetched nothing after 120 s.
 - Seen once: `catch_up` reached 100 while the run stood at 10, by counting refused steps. A `ChainedScheduler` that was made after its optimizer's load had a tenth of its rate.
-- Seen once: Lightning with `limit_train_batches` and accumulation never trained its last batch. A SAM closure that reloads BatchNorm's statistics lost 2 of 60 steps, which is new since 0.3.0.
+- Seen once: Lightning with `limit_train_batches` and accumulation never trained its last batch.
 - On a device, a load that is noticed one step late may lose a batch.
 
 ## The third audit, for release 0.2.0

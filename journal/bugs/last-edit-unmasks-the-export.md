@@ -7,10 +7,10 @@ With the mask before the block at every step, none was zero, in 0.3.0 too.
 
 **Cause.** A block's end now copies the model to the library, and it didn't [hide the step that the mask would undo](mask-is-not-exact-in-exports.md). And the block's own look used up the change by which the site learns of a mask.
 
-**Fix.** The site remembers where it hid the last step, and hides it again unless the block has changed that value. Hiding all such values would drop an edit that revives a weight. The block's look notes masks too. Both cases now export exact zeros.
+**Fix.** The site remembers where it hid the last step, and hides it again unless the block has moved that value away from zero. Hiding all such values would drop an edit that revives a weight. The block's look notes masks too. Both cases now export exact zeros, and so does a block that clips or shrinks the masked tensor.
 
-**What is left.** If the last block scales the masked tensor itself, and the mask comes after the block, the masked values keep one step. Their change looks like that of a revived weight.
+**What is left.** If the last block scales the masked tensor up, and the mask comes after the block, the masked values keep one step. Their change looks like that of a revived weight.
 
-**Test.** `test_a_last_edit_lets_no_step_through_a_mask`, whose scaling case is expected to fail, and `test_a_mask_is_seen_though_an_edit_always_follows_it`.
+**Test.** `test_a_last_edit_lets_no_step_through_a_mask`, whose growing case is expected to fail, and `test_a_mask_is_seen_though_an_edit_always_follows_it`.
 
 **Cost.** Between steps, a byte for each value of a masked tensor, and three more passes over such a tensor in each step. The time was not measured.

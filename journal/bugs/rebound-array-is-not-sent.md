@@ -24,4 +24,5 @@ The first form missed the variable: a cycle of frames in `Ending` kept the calle
 **Open again,** since a rule in the manual is no fix. [A sound loop looks the same](../contracts.md#what-cant-be-known). Expected to fail: `test_leaving_confirms_no_steps_that_were_made_on_another_array`.
 
 An independent test found that an array from `safetensors.numpy.load_file` is a view, so the guard misses it, and `leave` confirmed 100 steps that the export lacked.
-Counting the references to each base might mend that, and has not been tried. `test_a_loop_that_rebinds_a_loaded_array_is_stopped` is expected to fail.
+**That is fixed.** The site now counts the references to each base too, down to the owner of the memory. Only memory that others may share still passes, such as a mapped file's or a torch tensor's.
+The tests are `test_a_loop_that_rebinds_a_loaded_array_is_stopped` and `test_a_loop_may_keep_only_what_its_arrays_are_views_of`.

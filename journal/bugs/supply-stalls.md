@@ -12,7 +12,6 @@ The tests that are expected to fail are in `tests/data/known_bugs_test.cc`, `tes
 | A stream's region lost its lease in 35 s, with hours left | A site reports a file for each step as its pace | Report the files that it ends |
 | After three refusals, an endless loop waited 10 s | Standing back sets the pace to zero for later passes too | Stand back in the first open pass only |
 | A paused loop cost 122 ledger entries in 20 s | It stands back only while the pass has no free place | Give it no more in any case |
-| A site's first update after a wait for samples was stale. A site that was refused meanwhile never said so | A wait neither merges nor looks at a refusal | End each wait with a whole step |
 | After a first step of 25 s, a region took no work for 21 s. A hung site showed as training for two minutes | `Rounds` stores deadlines from an old or unknown pace | Compute them from the present pace |
 | Uneven Trainers ended a fifth short of a single pass | The callback follows only steps | Follow samples |
 | A site hung after 2,200 sets, and lost a restarted hub after 600 | Finished sets stay in its claim | Leave them out |

@@ -9,6 +9,7 @@
 #include <functional>
 #include <memory>
 
+#include "client/site/peers.h"
 #include "gil.h"
 #include "headwater/site.h"
 
@@ -77,6 +78,9 @@ class PythonSampler {
       const GilRelease release;
       return sampler->Take();
     }();
+    if (batch.supply == Supply::kEnding) {
+      if (const std::optional<Error> refusal = RefusalOf(*sampler)) Raise(*refusal);
+    }
     std::vector<std::uint64_t> indices;
     indices.reserve(batch.samples.size());
     for (const DataSample& each : batch.samples) indices.push_back(firsts_[each.set] + each.index);

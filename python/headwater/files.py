@@ -112,6 +112,9 @@ class Files(Supply):
         self._pass_over_failed()
         return super().remains()
 
+    def is_in_step(self) -> bool:
+        return bool(self._lines)
+
     def before_plan(self) -> None:
         """The plan depends on the files that the step ends."""
         with self._lock:
@@ -154,8 +157,10 @@ class Files(Supply):
     def _doubted(self) -> list[Taken]:
         return [*dict.fromkeys(line.file.taken for line in self._lines)]
 
-    def _untrained(self) -> list[Taken]:
-        return [*dict.fromkeys(line.file.taken for line in self._lines[self._trained :])]
+    def _untrained(self, but_last: bool = False) -> list[Taken]:
+        lines = self._lines[self._trained :]
+        kept = lines[: (len(lines) - 1) // self._rows * self._rows] if but_last else lines
+        return [*dict.fromkeys(line.file.taken for line in kept)]
 
     def _hand_down(self, heir: Supply | None) -> None:
         self.return_rows_ahead()

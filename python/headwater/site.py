@@ -1,5 +1,6 @@
 """What every kind of site has: joining, leaving and its view of the run."""
 
+import bisect
 import json
 import logging
 import math
@@ -23,7 +24,7 @@ from headwater.files import Files
 from headwater.records import Progress, Receipt, Version, progress_of
 from headwater.samplers import Batches, Part, Row, Stream
 from headwater.settings import Settings
-from headwater.supply import Numbers, Supply
+from headwater.supply import Broadcast, Supply
 
 if TYPE_CHECKING:
     from typing_extensions import Self  # Python 3.10's typing lacks it.
@@ -78,7 +79,9 @@ class Site:
         )
         self._pid = os.getpid()
         self._lock = threading.RLock()  # Another thread may leave, as when the program ends.
-        self._steps = 0
+        self._steps = 0  # The loop's.
+        self._empty_steps: list[int] = []  # Those that the site made itself, numbered among all.
+        self._loops_thread = threading.current_thread()
         self._tokens = 0
         self._counted_unit = "tokens"
         self._losses: list[SupportsFloat] = []
@@ -327,12 +330,21 @@ class Site:
             f"which is at most the site's {self._rank_count}"
         )
 
-    def _broadcast_for(self, request: object, any_thread: bool) -> Callable[[Numbers], None] | None:
-        """A way to overwrite numbers with the first rank's. All ranks must make one request."""
+    def _broadcast_for(self, request: object, any_thread: bool) -> Broadcast | None:
+        """All ranks must make one request."""
         return None
 
     def _idle(self) -> None:
         """Sends the last steps, for a loop that has nothing to train until a version holds them."""
+        raise NotImplementedError
+
+    def _after_wait(self) -> None:
+        """The run has gone on meanwhile, so the next step must not start from the old weights."""
+        if threading.current_thread() is self._loops_thread:
+            self._merge(any(each.is_in_step() for each in self._supplies.copy()))
+
+    def _merge(self, is_in_step: bool) -> None:
+        """It does nothing while the loop may be working on a step."""
         raise NotImplementedError
 
     def _end_open_step(self) -> None:
@@ -349,8 +361,9 @@ class Site:
         progress = self.progress
         run = progress.steps if tokens is None else progress.tokens
         each = 1 if tokens is None else self._tokens / max(1, self._steps)
-        own, judged = each * self._steps, each * self._pump.judged_steps
-        return Reading(run - start, own, judged, progress.rewinds), length
+        judged = self._pump.judged_steps
+        judged -= bisect.bisect_right(self._empty_steps, judged)
+        return Reading(run - start, each * self._steps, each * judged, progress.rewinds), length
 
     def _count(self, tokens: SupportsIndex | None) -> int:
         """Without a count, the site counts its steps."""
@@ -379,15 +392,23 @@ class Site:
             supply.on_step(has_tokens=tokens > 0)
         self._ending.note_step()
         self._steps += 1
+        self._loops_thread = threading.current_thread()
         self._tokens += tokens
+        self._record_step(tokens)
+
+    def _count_empty_step(self) -> None:
+        """The library numbers it as a step, but the loop and its schedule haven't moved."""
+        self._empty_steps.append(self._steps + len(self._empty_steps) + 1)
+        self._record_step(0)
+
+    def _record_step(self, tokens: int) -> None:
         (before, inside_before_s), now = self._last_step, time.monotonic()
         self._last_step = now, self._inside_s
         client_s = self._inside_s - inside_before_s
         nominal_s = now - before - client_s
         times = {"began": self._step_began, "nominal_s": nominal_s, "client_s": client_s}
-        self._record.add(
-            "step", step=self._steps, tokens=tokens, version=self.version.number, **times
-        )
+        step = self._steps + len(self._empty_steps)
+        self._record.add("step", step=step, tokens=tokens, version=self.version.number, **times)
 
     @contextmanager
     def _timed(self) -> Iterator[None]:

@@ -10,7 +10,7 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, NamedTuple, Protocol, TypeVar
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -34,6 +34,11 @@ ENDING_POLL_S = 0.02
 _left_at: "WeakKeyDictionary[Site, dict[Identity, int]]" = WeakKeyDictionary()
 
 
+class Broadcast(Protocol):
+    def __call__(self, numbers: Numbers, is_patient: bool = False) -> None:
+        """Overwrites them with the first rank's. A patient call outwaits a hub that is away."""
+
+
 class Outlook(enum.IntEnum):
     """Supply of include/headwater/data.h."""
 
@@ -47,6 +52,13 @@ class Outlook(enum.IntEnum):
 class Taken:
     id: int
     indices: Numbers
+
+
+class Answer(NamedTuple):
+    outlook: Outlook
+    is_idle: bool  # The site has no batch of these sets.
+    version: int
+    taken: Taken
 
 
 class Supply:
@@ -113,10 +125,17 @@ class Supply:
     def take(self, may_wait: bool) -> Taken | None:
         """None at the data's end. Others may yet give samples back, so it waits for those if it
         may, and if no batch of this site's is untrained."""
+        versions = set()
         while True:
-            outlook, is_idle, taken = self._ask()
+            outlook, is_idle, version, taken = self._ask()
+            versions.add(version)
+            if outlook is Outlook.WAIT:
+                time.sleep(COMING_POLL_S)
+                continue
             self._has_run_out = outlook is not Outlook.READY
             if outlook is Outlook.READY:
+                if len(versions) > 1 and self._has_all_ranks():
+                    self.site._after_wait()
                 return taken
             if may_wait and not (self.per_step or self._ahead) and self._end_open_step():
                 continue
@@ -134,6 +153,10 @@ class Supply:
         taken = self.take(may_wait=True)
         self.return_ahead()
         return taken is not None
+
+    def is_in_step(self) -> bool:
+        """Whether the loop may be working on batches that no step holds yet."""
+        return self._in_hand() > 0
 
     def receive(self, taken: Taken) -> None:
         with self._lock:
@@ -202,6 +225,9 @@ class Supply:
         """The loop says so, perhaps of a step that the site has already seen it skip."""
         with self._lock:
             if not (self.per_step and self._may_be_at_skip()):
+                # A loop that accumulates may keep the gradients of all but the last.
+                for taken in self._untrained(but_last=True):
+                    self._doubt(taken)
                 self.on_skipped_step()
             self._left_by_skip = None
 
@@ -235,10 +261,13 @@ class Supply:
 
     def _end_open_step(self) -> bool:
         """Whether there was one, and it has ended. All ranks must take part."""
-        if not self._trained or (self.site._rank_count > 1 and not self._tell):
+        if not (self._trained and self._has_all_ranks()):
             return False
         self.site._end_open_step()
         return not self._trained
+
+    def _has_all_ranks(self) -> bool:
+        return self.site._rank_count == 1 or bool(self._tell)
 
     def _kin(self) -> list["Supply"]:
         """This one, and the site's others that have batches of any of its sets."""
@@ -264,9 +293,10 @@ class Supply:
             return []
         return self._received[: self._trained + self.per_step - 1 if self.per_step else None]
 
-    def _untrained(self) -> list[Taken]:
+    def _untrained(self, but_last: bool = False) -> list[Taken]:
         """Those that the loop has worked on since an optimizer last stepped."""
-        return self._received[self._trained : self._reached(self._trained + self.per_step)]
+        untrained = self._received[self._trained : self._reached(self._trained + self.per_step)]
+        return untrained[:-1] if but_last else untrained
 
     def _end_iteration(self, heir: "Supply") -> None:
         has_only_looked = bool(self._doubted()) and not self._has_stepped
@@ -360,6 +390,8 @@ class Supply:
             likenesses = [each.likeness for each in self._sets]
             self._sampler = self._opened_at.open_data(sets, self._size, self._least, likenesses)
             _say_warnings(self._sampler)
+        if self._tell:  # The first rank has waited for the hubs.
+            self._tell(np.zeros(1, np.int64), is_patient=True)
 
     def _check_process(self) -> None:
         if self.site._is_forked:
@@ -368,30 +400,29 @@ class Supply:
                 "batch_sampler, and it hands them to its workers"
             )
 
-    def _ask(self) -> tuple[Outlook, bool, Taken]:
+    def _ask(self) -> Answer:
         self._check_process()
         if self._is_closed:
             raise self.ended()
         if self._opened_at is not self.site._native:  # It has loaded a state, and joined again.
             self._open()
-        message = np.zeros(4 + self._size, np.int64)
-        while self._sampler:
+        message = np.zeros(5 + self._size, np.int64)
+        head, samples = message[:5], message[5:]
+        if self._sampler:
             with self._lock:
                 outlook, number, indices = self._sampler.take()
                 _say_warnings(self._sampler)
-                if outlook != Outlook.WAIT:
-                    is_idle = not (indices or any(each._holds_any() for each in self._kin()))
-                    message[:4] = outlook, is_idle, number, len(indices) // 8
-                    message[4 : 4 + len(indices) // 8] = np.frombuffer(indices, np.int64)
-                    break
-            time.sleep(COMING_POLL_S)
-        outlook, is_idle, number, count = self._from_first_rank(message)[:4].tolist()
-        taken = Taken(number, message[4 : 4 + count])
+                is_idle = not (indices or any(each._holds_any() for each in self._kin()))
+            head[:] = outlook, is_idle, self.site.version.number, number, len(indices) // 8
+            samples[: len(indices) // 8] = np.frombuffer(indices, np.int64)
+        self._from_first_rank(message)
+        outlook, is_idle, version, number, count = head.tolist()
+        taken = Taken(number, samples[:count])
         if count:
             with self._lock:
                 self._ahead.append(taken)
                 self.site._supplies.add(self)
-        return Outlook(outlook), bool(is_idle), taken
+        return Answer(Outlook(outlook), bool(is_idle), version, taken)
 
     def _from_first_rank(self, numbers: Numbers) -> Numbers:
         if self._tell:

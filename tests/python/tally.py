@@ -20,3 +20,12 @@ class Tally:
             self.trained += batch
             time.sleep(0.003)
         return self.trained
+
+
+class StillWaitsError(Exception):
+    pass
+
+
+def after_each_wait(monkeypatch, site, action):
+    idle = site._idle
+    monkeypatch.setattr(site, "_idle", lambda: (idle(), action()))

@@ -54,6 +54,18 @@ def test_gradients_that_are_kept_across_a_break_make_recorded_repeats(plain_run,
 
 
 @pytest.mark.parametrize("make", [batches_of, stream_of])
+def test_gradients_that_are_kept_across_a_give_back_make_recorded_repeats(plain_run, make):
+    tally = Tally(plain_run, 120)
+    rest = iter(batches := make(tally))
+    kept, _ = islice(rest, 2)
+    batches.give_back()
+    tally.train([kept + next(rest)])
+    tally.train(rest)
+    assert len(tally.trained) == 124
+    check_ledger(plain_run.folder, tally.trained)
+
+
+@pytest.mark.parametrize("make", [batches_of, stream_of])
 def test_a_loop_that_accumulates_batches_of_an_iteration_each_is_told_the_cure(plain_run, make):
     tally = Tally(plain_run, 120)
     batches = make(tally)

@@ -4,56 +4,11 @@ import signal
 from contextlib import closing, suppress
 from itertools import islice
 
-import pytest
 from command import output
-from headwater import Data, RefusedError
+from headwater import Data
 from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun, step_until
-from tally import Tally
-
-
-class StillWaitsError(Exception):
-    pass
-
-
-def after_each_wait(monkeypatch, site, action):
-    idle = site._idle
-    monkeypatch.setattr(site, "_idle", lambda: (idle(), action()))
-
-
-def test_a_site_that_has_waited_for_samples_goes_on_from_the_runs_model(plain_run, monkeypatch):
-    def train_and_give_way():
-        holder.train([[7]])
-        if waiter.site.progress.tokens > 0:
-            held.close()
-
-    holder, waiter = Tally(plain_run, 8), Tally(plain_run, 8)
-    (held := holder.site.batches(Data("rows", 4), 4))._supply.take(may_wait=True)
-    after_each_wait(monkeypatch, waiter.site, train_and_give_way)
-    assert len(next(iter(waiter.site.batches(Data("rows", 4), 4)))) == 4
-    with known_bug("a wait merges nothing"):
-        assert waiter.counts[7] > 0
-
-
-def test_a_site_that_is_refused_while_it_waits_for_samples_says_so(plain_run, monkeypatch):
-    def count_wait():
-        if not next(waits):
-            raise StillWaitsError
-
-    output("issue", plain_run.folder, "--region=north", "--site=a")
-    own = plain_run.folder / "credentials/sites/north/a.pem"
-    holder, waiter = Tally(plain_run, 4), Tally(plain_run, 4, name="a", credentials=own)
-    next(iter(holder.site.batches(Data("rows", 4), 4)))
-    batches, waits = waiter.site.batches(Data("rows", 4), 4), reversed(range(10))
-    output("revoke", plain_run.folder, "--region=north", "--site=a")
-    with pytest.raises(RefusedError):
-        step_until(lambda: False, lambda: waiter.site.step(0))
-    waiter.site._may_have_open_work = False
-    after_each_wait(monkeypatch, waiter.site, count_wait)
-    with pytest.raises((RefusedError, StillWaitsError)) as raised:
-        next(iter(batches))
-    with known_bug("only a step looks at a refusal"):
-        assert raised.type is RefusedError
+from tally import StillWaitsError, Tally, after_each_wait
 
 
 def test_sites_that_hold_the_last_batches_of_two_sets_do_not_both_wait(plain_run, monkeypatch):

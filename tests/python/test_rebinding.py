@@ -1,5 +1,7 @@
 """A NumPy loop that has gone on to other arrays is stopped, where the site can know that."""
 
+import pickle
+
 import headwater
 import numpy as np
 import pytest
@@ -62,14 +64,35 @@ def test_leaving_confirms_no_steps_that_were_made_on_another_array(plain_run):
         assert found == pytest.approx(weights)
 
 
-def test_a_loop_that_rebinds_a_loaded_array_is_stopped(run):
-    weights = load(save({"w": ones()}))["w"]
+VIEWS = {
+    "safetensors": lambda: load(save({"w": ones()}))["w"],
+    "pickle": lambda: pickle.loads(pickle.dumps(ones())),
+    "reshaped": lambda: ones().reshape(3, -1),
+}
+
+
+@pytest.mark.parametrize("kind", VIEWS)
+def test_a_loop_that_rebinds_a_loaded_array_is_stopped(run, kind):
+    weights = VIEWS[kind]()
     site = run.join(ArraySite, {"w": weights})
+    weights += 1
+    site.step()
     weights = weights + 1
-    with (
-        known_bug("such an array is a view", pytest.fail.Exception),
-        pytest.raises(headwater.HeadwaterError, match="only the site still has the array 'w'"),
-    ):
+    with pytest.raises(headwater.HeadwaterError, match="only the site still has the array 'w'"):
+        site.step()
+
+
+@pytest.mark.parametrize("kept", ["memory", "memoryview", "flat", "other view"])
+def test_a_loop_may_keep_only_what_its_arrays_are_views_of(run, kept):
+    ways = {"memory": bytearray(2400)}
+    ways["memoryview"] = memoryview(ways["memory"])
+    ways["flat"] = np.frombuffer(ways["memoryview"], np.float32)
+    ways["other view"] = ways["flat"].reshape(2, -1)
+    site = run.join(ArraySite, {"a": ways["flat"][:300], "b": ways["flat"][300:]})
+    ways = ways[kept]
+    site.step()
+    del ways
+    with pytest.raises(headwater.HeadwaterError, match="only the site still has the array"):
         site.step()
 
 

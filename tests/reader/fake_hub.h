@@ -144,8 +144,7 @@ class FakeHub final : public HubView {
   }
   Status Vouch() override { return {}; }
   Result<bool> Record(const proto::Evaluation& /*evaluation*/) override {
-    ++reports;
-    return true;
+    return ++reports > slow_reports;
   }
   Result<proto::Answer::Electorate> Electorate(
       const std::optional<proto::VoterWish>& /*wish*/) override {
@@ -199,6 +198,7 @@ class FakeHub final : public HubView {
   std::deque<Process> spares;  // One for each stripe.
   std::atomic<std::uint64_t> origin = 1;
   std::atomic<int> reports = 0;
+  std::atomic<int> slow_reports = 0;  // So many of the first aren't recorded yet.
   std::atomic<bool> has_old_entries = true;
   std::atomic<bool> recovered = true;
   std::atomic<bool> stalled = false;

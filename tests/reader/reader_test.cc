@@ -164,6 +164,13 @@ TEST_F(ReaderTest, NoCallReachesAnotherRunAtTheSameAddress) {
   }
 }
 
+TEST_F(ReaderTest, AReportWithNoWayToGiveUpWaitsUntilItIsRecorded) {
+  hub_.OpenAs({"run", Role::kReader, "", "judge"});
+  hub_.slow_reports = 2;
+  EXPECT_TRUE(Open()->Report(7, {{"loss", 1}}, {}).ok());
+  EXPECT_EQ(hub_.reports, 3);
+}
+
 TEST_F(ReaderTest, AHubThatCannotNameItsRunGivesOnlyItsStatus) {
   const auto reader = Open();
   ASSERT_TRUE(reader->Newest().ok());

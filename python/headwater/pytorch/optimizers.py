@@ -25,6 +25,8 @@ HOOKED_STEP = Optimizer.profile_hook_step(Optimizer.step).__code__
 # Before a load, torch's checkpoints and torchtitan's make an optimizer's state by an empty step.
 STATE_MAKERS = ("_init_optim_state", "init_optim_state")
 MOMENT_TYPES = (torch.float64, torch.float32, torch.bfloat16, torch.float16)
+ADAMS = (torch.optim.Adam, torch.optim.AdamW)
+BEGIN_ABOVE_ZERO = (torch.optim.ASGD, torch.optim.LBFGS, torch.optim.NAdam, torch.optim.Rprop)
 
 Gradients = dict[int, torch.Tensor]  # Those that a step used, by the id of the parameter.
 
@@ -209,20 +211,19 @@ class Optimizers:
                     )
         return decays
 
-    def mend(self) -> None:
+    def mend(self, on_any_rank: Callable[[int], int]) -> None:
         """After a refusal. A moment that isn't finite would spoil the clean weights again."""
-        for optimizer in {*self._order, *self._inner}:
-            for parameter, state in list(optimizer.state.items()):
-                moments = list(tensors_in(state))
-                # plain() would copy a sparse one.
-                held = [each._values() if each.is_sparse else plain(each) for each in moments]
-                floats = [each for each in held if each.dtype in MOMENT_TYPES]
-                # A quantized moment can't be read or mended. Its optimizer will make another.
-                if any(plain(moment).dtype != moment.dtype for moment in moments):
-                    if not plain(parameter).isfinite().all():
-                        state.clear()
-                elif not all(each.isfinite().all() for each in floats):
-                    _begin_anew(optimizer, state, floats)
+        states = [
+            (optimizer, parameter, state)
+            for optimizer in {*self._order, *self._inner}
+            for parameter, state in optimizer.state.items()
+        ]
+        ruined = [_is_ruined(parameter, state) for _, parameter, state in states]
+        # Stacks save one count of Adam's steps for all parameters.
+        is_any_ruined = on_any_rank(any(ruined))
+        for (optimizer, _, state), is_ruined in zip(states, ruined, strict=True):
+            if is_ruined or (is_any_ruined and type(optimizer) in ADAMS):
+                _begin_anew(optimizer, state)
 
     def _look_at(self, optimizer: Optimizer) -> _Seen:
         seen = self._seen.setdefault(optimizer, _Seen())
@@ -284,13 +285,27 @@ def _after_step(optimizer: Optimizer, *_: object) -> None:
         follower.after_step(optimizer)
 
 
-def _begin_anew(optimizer: Optimizer, state: dict[str, Any], floats: list[torch.Tensor]) -> None:
+def _is_quantized(state: dict[str, Any]) -> bool:
+    """Such a moment can't be read or mended. Its optimizer will make another."""
+    return any(plain(each).dtype != each.dtype for each in tensors_in(state))
+
+
+def _floats_in(state: dict[str, Any]) -> list[torch.Tensor]:
+    """plain() would copy a sparse one."""
+    held = (each._values() if each.is_sparse else plain(each) for each in tensors_in(state))
+    return [each for each in held if each.dtype in MOMENT_TYPES]
+
+
+def _is_ruined(parameter: torch.Tensor, state: dict[str, Any]) -> bool:
+    telling = [plain(parameter)] if _is_quantized(state) else _floats_in(state)
+    return not all(each.isfinite().all() for each in telling)
+
+
+def _begin_anew(optimizer: Optimizer, state: dict[str, Any]) -> None:
     """The count of steps goes too: Adam corrects for empty moments only while that is low."""
-    is_torchs = type(optimizer).__module__.startswith("torch.optim.")
-    if is_torchs and not isinstance(optimizer, torch.optim.Adagrad):
+    if _is_quantized(state) or type(optimizer) in BEGIN_ABOVE_ZERO:
         state.clear()
-        return
-    for each in floats:  # Any other may make its state only in its constructor.
+    for each in _floats_in(state):  # A checkpoint needs the keys, and a constructor may make them.
         each.zero_()
     for counter in state, *optimizer.param_groups:  # Fused Adams count in their groups.
         if isinstance(counter.get("step"), int):

@@ -1,6 +1,7 @@
 """How the processes of a site stay in step."""
 
-from collections.abc import Callable
+from collections.abc import Iterator
+from contextlib import contextmanager
 from datetime import timedelta
 from typing import NamedTuple, TypeVar
 
@@ -11,7 +12,7 @@ from torch.distributed import distributed_c10d
 from headwater.errors import HeadwaterError
 from headwater.pytorch.edits import Change, Echo
 from headwater.records import Plan
-from headwater.supply import Numbers
+from headwater.supply import Broadcast, Numbers
 
 VOTE_NUMBERS = 12
 # Ranks merge once all have a new model. One that got the last model late would wait for ever.
@@ -44,8 +45,8 @@ class Ranks:
         self.rank, self.count = (group.rank(), group.size()) if group else (0, 1)
         self._group = group if self.count > 1 else None
         self._members = dist.get_process_group_ranks(self._group) if self._group else []
-        self._made: list[Group] = []
-        self._timeout = _timeout_of(self._group)
+        self._made: dict[Group, timedelta] = {}  # Each with its timeout.
+        self._is_patient = False
         # Plans are agreed on the CPU, so that no rank has to wait for its device.
         self._control = self._group and self._new_group(tuple(range(self.count)), "gloo")
         self.apart = False  # Some rank has run out of batches.
@@ -59,12 +60,27 @@ class Ranks:
             dist.broadcast_object_list(things, group_src=rank, group=self._control)
         return things[0]
 
-    def broadcast(self, any_thread: bool) -> Callable[[Numbers], None] | None:
+    @contextmanager
+    def waiting_for_hub(self) -> Iterator[None]:
+        """Ranks outwait each other's downloads in this block, however short the job's timeout."""
+        self._is_patient = True
+        try:
+            yield
+            self.most(0)  # None goes on to the job's own collectives before the others.
+        finally:
+            self._is_patient = False
+
+    def broadcast(self, any_thread: bool) -> Broadcast | None:
         """For `any_thread` it has a group of its own, so that it may come during a vote."""
         if not self._control:
             return None
         group = self._new_group(tuple(range(self.count)), "gloo") if any_thread else self._control
-        return lambda numbers: dist.broadcast(torch.from_numpy(numbers), group_src=0, group=group)
+
+        def tell(numbers: Numbers, is_patient: bool = False) -> None:
+            self._set_timeout([group], is_patient)
+            dist.broadcast(torch.from_numpy(numbers), group_src=0, group=group)
+
+        return tell
 
     def gather(self, thing: Thing) -> list[Thing]:
         things = [thing] * self.count
@@ -130,18 +146,21 @@ class Ranks:
         members = [self._members[rank] for rank in ranks]
         # Such a group is found only by ranks that have made equally many groups before.
         is_local = self.count < dist.get_world_size()
-        group: Group = dist.new_group(
-            members, self._timeout, backend, use_local_synchronization=is_local
-        )
+        timeout = _timeout_of(self._group, is_patient=True)
+        group: Group = dist.new_group(members, timeout, backend, use_local_synchronization=is_local)
         if self.rank in ranks:
-            self._made.append(group)
+            self._made[group] = timeout
         return group
 
     def _follow_timeout(self) -> None:
         """A job may change its timeout later, as around an evaluation."""
-        if (timeout := _timeout_of(self._group)) != self._timeout:
-            self._timeout = timeout
-            for group in self._made:
+        self._set_timeout(list(self._made), self._is_patient)
+
+    def _set_timeout(self, groups: list[Group], is_patient: bool) -> None:
+        timeout = _timeout_of(self._group, is_patient)
+        for group in groups:
+            if self._made[group] != timeout:
+                self._made[group] = timeout
                 distributed_c10d._set_pg_timeout(timeout, group)
 
     def _maxima(self, *numbers: int) -> list[int] | None:
@@ -167,9 +186,9 @@ class Ranks:
         return votes, dist.all_reduce(votes, dist.ReduceOp.MAX, self._control, async_op=True)
 
 
-def _timeout_of(group: Group | None) -> timedelta:
-    """The job's, but at least torch's default: ranks also wait for each other's downloads."""
+def _timeout_of(group: Group | None, is_patient: bool) -> timedelta:
+    """The job's. A patient one is at least torch's default."""
     backends = [group._get_backend(device) for device in group._device_types] if group else []
     options = [getattr(backend, "options", None) for backend in backends]
     timeouts: list[timedelta] = [each._timeout for each in options if each]
-    return max([distributed_c10d.default_pg_timeout, *timeouts])
+    return max(timeouts + [distributed_c10d.default_pg_timeout] * (is_patient or not timeouts))

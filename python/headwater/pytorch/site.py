@@ -29,6 +29,7 @@ from headwater.pytorch.following import Following
 from headwater.pytorch.holdings import clear_padding, deal, fill_copies, spread
 from headwater.pytorch.inputs import Inputs
 from headwater.pytorch.lingering import Lingering
+from headwater.pytorch.local import LocalParameters
 from headwater.pytorch.masks import FixedMasks
 from headwater.pytorch.masters import GivenMasters
 from headwater.pytorch.memory import Memory
@@ -47,7 +48,7 @@ from headwater.records import Place, Plan
 from headwater.samplers import Part
 from headwater.settings import FilePath, Settings, find_settings, read_state
 from headwater.site import Site, checked_unit, token_count
-from headwater.supply import Numbers
+from headwater.supply import Broadcast
 
 ONLY_COUNT = Plan(merge=False, seal=False, refused_update=0)
 
@@ -131,6 +132,7 @@ class TorchSite(Site):
             self._masters = Masters(self._edits)
             self._own_weights = OwnWeights(self._edits)
             self._fixed_masks = FixedMasks(inventory)
+            self._local = LocalParameters(inventory)
             self._unseen = UnseenSteps(self._edits)
             cleanup.callback(self._unseen.close)
             self._inputs = Inputs(inventory.model)
@@ -209,9 +211,10 @@ class TorchSite(Site):
         if seen[0] == 0:  # Joining again would overwrite such a load unseen.
             self._check_no_load_into_new_run()
         self.close()
-        TorchSite.__init__(
-            self, self._inventory, self._optimizers, self._ranks, settings, self._zero
-        )
+        with self._ranks.waiting_for_hub():
+            TorchSite.__init__(
+                self, self._inventory, self._optimizers, self._ranks, settings, self._zero
+            )
         self.tokens_per_step, self.unit = kept
 
     def close(self) -> None:
@@ -386,7 +389,7 @@ class TorchSite(Site):
             )
         return own
 
-    def _broadcast_for(self, request: object, any_thread: bool) -> Callable[[Numbers], None] | None:
+    def _broadcast_for(self, request: object, any_thread: bool) -> Broadcast | None:
         if any(each != request for each in self._ranks.gather(request)):
             raise HeadwaterError(
                 "this site's ranks have different data, or ask for batches of different sizes. "
@@ -414,6 +417,20 @@ class TorchSite(Site):
         with self._timed(), self._stopping_on_error():
             self._make_empty_step(may_seal=True)
 
+    def _merge(self, is_in_step: bool) -> None:
+        with self._timed(), self._stopping_on_error():
+            if self._ranks.most(is_in_step or bool(self._turns)):
+                return
+            self._finish_seal()
+            may_merge = Plan(*self._native.plan()).merge and not self._has_open_work
+            if not self._ranks.most(not may_merge) and self._agree_on_weights():
+                lacked_edit = self._lacks_edit  # Only a step carries one.
+                self._zeros.hide_again(self._zeros.before_edit())
+                self._keep()  # The merge would overwrite a clamp that followed the last step.
+                self._carry_out_alone(Plan(merge=True, seal=False, refused_update=0))
+                self._phase, self._lacks_edit = Phase.OUTSIDE, lacked_edit
+            self._make_empty_step(may_seal=False)
+
     def _recover_in_skip(self) -> None:
         """Ruined weights make every step a skip. Once they are sent, the hub asks for a reset."""
         trained = (each.local for each in self._holdings if each.spec.role is Role.PARAMETER)
@@ -431,9 +448,12 @@ class TorchSite(Site):
         if plan.refused_update and self._turns:
             self._lacks_step = True
             self._drop_step()
-        self._count_step(0)
+        self._carry_out_alone(plan)
+
+    def _carry_out_alone(self, plan: Plan) -> None:
+        self._count_empty_step()
         self._carry_out(0, plan)
-        if plan.refused_update:  # No optimizer's step will gather the other ranks' ranges.
+        if plan.writes:  # No optimizer's step will gather the other ranks' ranges.
             with self._zero.ungathered():
                 fill_copies(self._ranks, self._holdings)
             self._edits.after_writing()
@@ -443,13 +463,15 @@ class TorchSite(Site):
         if _is_audited(self._steps + 1):
             self._inventory.refresh()
             check_replicas(self._ranks, self._holdings, self._edits)
+            self._local.keep()
         self._equal_matrices.check()
         if frozen_changed or (self._steps + 1).bit_count() == 1:
             self._constants.check()
 
     def _carry_out(self, tokens: int, plan: Plan) -> None:
         if plan.refused_update:  # The next gradients must already come from clean weights.
-            self._optimizers.mend()
+            self._optimizers.mend(self._ranks.most)
+            self._local.mend()
             self._zeros.drop_step()
         if plan.touches:
             self._memory.hand_over()
@@ -734,9 +756,10 @@ def join(
     checked_unit(unit)
     settings = find_settings(hub, credentials, name, state)
     ranks = Ranks(group)
-    settings = dataclasses.replace(settings, name=ranks.first_ranks(settings.name))
-    check_ties(ranks, inventory.having(Role.PARAMETER))
-    with zero.ungathered():
+    with ranks.waiting_for_hub():
+        settings = dataclasses.replace(settings, name=ranks.first_ranks(settings.name))
+        check_ties(ranks, inventory.having(Role.PARAMETER))
+    with zero.ungathered(), ranks.waiting_for_hub():
         site = join_as_saved(
             inventory, ranks, lambda: TorchSite(inventory, optimizers, ranks, settings, zero)
         )

@@ -51,6 +51,9 @@ WRAPPED = (
     "_original_module",
 )
 
+# RoPE's frequencies. Megatron-Core and others keep them as a plain attribute, and not as a buffer.
+ROPE_TABLE = "inv_freq"
+
 Patterns = Collection[str | torch.Tensor]
 
 
@@ -356,6 +359,8 @@ class Inventory:
             for name, tensor in (*module._parameters.items(), *module._buffers.items()):
                 if tensor is not None and name not in masters and name != "_flat_param":
                     yield ModelTensor(prefix + name, module, name, tensor)
+            if torch.is_tensor(table := vars(module).get(ROPE_TABLE)) and not table.requires_grad:
+                yield ModelTensor(prefix + ROPE_TABLE, module, ROPE_TABLE, table)
 
     def _role_of(self, tensor: ModelTensor) -> Role:
         name, value = tensor.name, tensor.found
@@ -366,7 +371,7 @@ class Inventory:
             role = Role.STATISTIC
         elif is_parameter:
             role = Role.PARAMETER if value.requires_grad else Role.FROZEN
-        elif tensor.attribute in tensor.owner._non_persistent_buffers_set:
+        elif tensor.attribute in {*tensor.owner._non_persistent_buffers_set, *vars(tensor.owner)}:
             role = Role.UNSAVED
         elif value.dtype in (*PARAMETER_TYPES, torch.float64) and value.layout == torch.strided:
             role = Role.STATISTIC
@@ -375,8 +380,8 @@ class Inventory:
         else:
             role = Role.FROZEN
         if role in (Role.FROZEN, Role.UNSAVED):
-            return role if _has_values(value) else Role.LOCAL
-        if not _has_values(value):
+            return role if has_values(value) else Role.LOCAL
+        if not has_values(value):
             raise HeadwaterError(f"{name!r} has no values yet; initialize the model before joining")
         if value.device.type not in ("cpu", "cuda") or value.layout != torch.strided:
             raise HeadwaterError(f"{name!r} must be a dense tensor on the CPU or a CUDA device")
@@ -413,7 +418,7 @@ def _split_of(tensor: torch.Tensor) -> object:
     return (tensor.device_mesh, tensor.placements) if isinstance(tensor, DTensor) else None
 
 
-def _has_values(tensor: torch.Tensor) -> bool:
+def has_values(tensor: torch.Tensor) -> bool:
     return not nn.parameter.is_lazy(tensor) and not tensor.is_meta
 
 
@@ -439,7 +444,7 @@ def _check_patterns(option: str, patterns: Patterns, tensors: list[ModelTensor])
 
 def _memory_of(tensor: torch.Tensor) -> object:
     """The same for two tensors that are one, whether or not they are one object."""
-    if isinstance(tensor, DTensor) or not _has_values(tensor) or tensor.numel() == 0:
+    if isinstance(tensor, DTensor) or not has_values(tensor) or tensor.numel() == 0:
         return id(tensor)
     values = plain(tensor)
     if values.shape != tensor.shape or tensor.layout != torch.strided or tensor.is_quantized:

@@ -95,9 +95,10 @@ class MaskedZeros:
         return [(holding, holding.local.where(places, 0)) for holding, places in kept_back]
 
     def hide_again(self, steps: ByHolding) -> None:
-        """A value that the edit has changed is work."""
+        """A value that the edit has moved away from zero is work."""
         for holding, step in steps:
-            self._hide(holding, holding.local == step)
+            shrunk = (holding.local >= step.clamp(max=0)) & (holding.local <= step.clamp(min=0))
+            self._hide(holding, shrunk)
 
     def show_step(self) -> None:
         """Comes after any merge, and before replicas get each other's parts."""

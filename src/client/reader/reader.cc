@@ -198,7 +198,7 @@ class HubReader final : public Reader {
       const auto answer = head_.Ask(question, Answer::kRecorded);
       if (answer.ok() && answer->recorded()) return {};
       if (!answer.ok() && answer.error().code != ErrorCode::kUnavailable) return answer.error();
-      if (!give_up()) continue;
+      if (!give_up || !give_up()) continue;
       return Error{ErrorCode::kUnavailable,
                    fmt::format("the figures of version {} aren't in the ledger yet: {}", version,
                                answer.ok() ? "see `headwater status`" : answer.error().message)};

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "headwater/site.h"
 
@@ -17,6 +18,8 @@ Result<std::unique_ptr<Site>> JoinInPlace(SiteOptions options);
 bool IsAwaited(const Site& site);
 // Seals its steps, if so. The site stays. No Step may be under way.
 void SealIfAwaited(Site& site);
+// Why the hub has refused the sampler's site for good, if it has. This is for any site.
+std::optional<Error> RefusalOf(const Sampler& sampler);
 // Runs `work` as time that the loop spends in the library.
 void AsLibrary(Site& site, const std::function<void()>& work);
 

@@ -538,6 +538,10 @@ bool IsAwaited(const Site& site) { return dynamic_cast<const TrainingSite&>(site
 
 void SealIfAwaited(Site& site) { dynamic_cast<TrainingSite&>(site).SealIfAwaited(); }
 
+std::optional<Error> RefusalOf(const Sampler& sampler) {
+  return dynamic_cast<const SiteSampler&>(sampler).refusal();
+}
+
 void AsLibrary(Site& site, const std::function<void()>& work) {
   dynamic_cast<TrainingSite&>(site).AsLibrary(work);
 }

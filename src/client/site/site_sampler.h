@@ -18,9 +18,16 @@ class SiteSampler final : public Sampler {
         [this](Stock& stock, double steps) { return mixture_.IsReady(stock, steps); });
   }
 
+  // Nothing is on its way to a site that is refused. The loop's next Step tells it why.
   Batch Take() override {
-    return exchange_.WithStock(
+    Batch batch = exchange_.WithStock(
         [this](Stock& stock, double steps) { return mixture_.Take(stock, steps); });
+    if (batch.supply == Supply::kWait && refusal()) batch.supply = Supply::kEnding;
+    return batch;
+  }
+
+  [[nodiscard]] std::optional<Error> refusal() const {
+    return exchange_.With([](const Exchange::View& view) { return view.refusal; });
   }
 
   Status Use(std::uint64_t batch) override {

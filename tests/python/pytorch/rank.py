@@ -13,6 +13,7 @@ import pytest
 import torch
 import torch.distributed as dist
 from headwater.pytorch.lingering import LOOK_EVERY_S
+from headwater.site import Site
 from torch import nn
 from torch.distributed import distributed_c10d
 from torch.distributed.device_mesh import init_device_mesh
@@ -231,28 +232,55 @@ def decay_and_prune():
     site.leave(120)
 
 
+def timeout_of(group):
+    return group._get_backend(torch.device("cpu")).options._timeout
+
+
 def follow_timeout():
     """The site's own groups wait as long as the job's, also after the job has changed that."""
-
-    def timeout_of(group):
-        return group._get_backend(torch.device("cpu")).options._timeout
-
     distributed_c10d._set_pg_timeout(timedelta(hours=2))
     site, step = join_sum(Sum())
     assert timeout_of(site._ranks._control) == timedelta(hours=2)
-    for asked, expected in (180, 180), (1, 30):
+    for asked in 180, 1:
         distributed_c10d._set_pg_timeout(timedelta(minutes=asked))
         step()
-        assert timeout_of(site._ranks._control) == timedelta(minutes=expected)
+        assert timeout_of(site._ranks._control) == timedelta(minutes=asked)
     site.leave(120)
 
 
 def short_timeout():
+    """Ranks outwait one that waits for the hub, but not one that hangs."""
+
+    def download(site, *given, **named):
+        assert timeout_of(site._ranks._control) == timedelta(minutes=30)
+        begin(site, *given, **named)
+
+    patient, begin = dist.new_group(backend="gloo"), Site.__init__
     distributed_c10d._set_pg_timeout(timedelta(minutes=5))
+    Site.__init__ = download
     site, step = join_sum(Sum())
+    batches = site.batches(headwater.Data("rows", 80), 2)
+    assert timeout_of(site._ranks._control) == timedelta(minutes=30)
+    next(iter(batches))
+    assert timeout_of(site._ranks._control) == timedelta(minutes=5)
     step()
-    if dist.get_rank() == 0:
-        print(site._ranks._control._get_backend(torch.device("cpu")).options._timeout.seconds)
+    assert timeout_of(site._ranks._control) == timedelta(minutes=5)
+    if dist.get_rank() == 1:
+        distributed_c10d._set_pg_timeout(timedelta(seconds=0.5))
+        with pytest.raises(RuntimeError, match="Timed out waiting 500ms"):
+            step()
+    dist.barrier(patient)
+    site.close()
+
+
+def wait_for_samples():
+    """The test's own site trains until the run has gone on, and only then gives them back."""
+    site, step = join_sum(model := Sum())
+    step()
+    before = model.w.detach().clone()
+    next(iter(site.batches(headwater.Data("rows", 4), 2)))
+    assert (model.w > before).all()
+    assert_replicas_are_identical(model, "ddp")
     site.leave(120)
 
 
@@ -338,5 +366,6 @@ if __name__ == "__main__":
     tasks |= {"count-apart": count_apart, "timeout": follow_timeout, "edit-last": edit_last}
     tasks |= {"edit-apart": edit_apart, "edit-alone": edit_alone, "fork": fork_afterwards}
     tasks |= {"short-timeout": short_timeout, "frozen": freeze_a_stage, "prune-apart": prune_apart}
+    tasks |= {"wait": wait_for_samples}
     tasks.get(sys.argv[2], lambda: main(*sys.argv[1:]))()
     dist.destroy_process_group()

@@ -6,7 +6,6 @@ import headwater
 import pytest
 import torch
 from headwater.pytorch.tensors import PARAMETER_TYPES
-from known_bug import known_bug
 from local_run import LocalRun
 from loops import RATE, Climber, assert_climbed, first_weights, make_model
 from torch import nn
@@ -106,9 +105,9 @@ def test_a_table_that_is_no_buffer_is_compared_too(run):
     for model, base in [(first, 5e5), (other, 1e4)]:
         vars(model)["inv_freq"] = base ** -torch.linspace(0, 1, 64)
     Climber(run, first).finish()
-    with known_bug("only buffers are compared", pytest.fail.Exception):  # noqa: SIM117
-        with pytest.raises(headwater.RefusedError):
-            Climber(run, other)
+    with pytest.raises(headwater.RefusedError, match="'inv_freq' has other values"):
+        Climber(run, other)
+    Climber(run, first).finish()
 
 
 @pytest.mark.parametrize(("runs", "own"), [*permutations(PARAMETER_TYPES, 2)], ids=str)

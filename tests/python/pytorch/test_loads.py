@@ -569,7 +569,7 @@ def test_a_model_that_was_pruned_before_joining_is_exported_with_exact_zeros(tmp
     assert (weights - first_weights())[mask.cpu()].min() > 10 * RATE
 
 
-@pytest.mark.parametrize("edit", ["other", "revive", "scale"])
+@pytest.mark.parametrize("edit", ["other", "revive", "scale", "grow"])
 def test_a_last_edit_lets_no_step_through_a_mask(plain_run, device, edit):
     mask, model = (torch.arange(256) % 5 == 0).to(device), make_model("w", "v").to(device)
     model["w"].data.mul_(mask)
@@ -579,7 +579,7 @@ def test_a_last_edit_lets_no_step_through_a_mask(plain_run, device, edit):
         for _ in range(2):
             with loop.site.editing():
                 model["v"].add_(RATE)
-                model["w"].mul_(0.999 if edit == "scale" else 1)
+                model["w"].mul_({"scale": 0.999, "grow": 1.001}.get(edit, 1))
                 if edit == "revive" and loop.site._steps == 20:
                     model["w"][1], mask[1] = 0.5, True
         model["w"].mul_(mask)
@@ -588,7 +588,7 @@ def test_a_last_edit_lets_no_step_through_a_mask(plain_run, device, edit):
     weights = loop.finish()
     assert_climbed(plain_run, weights["v"], 60)
     assert weights["w"][1] == pytest.approx(0.5 * (edit == "revive"), abs=0.01)
-    with known_bug("what an edit changes is work") if edit == "scale" else nullcontext():
+    with known_bug("it looks like a revival") if edit == "grow" else nullcontext():
         assert not weights["w"][~mask.cpu()].any()
 
 
@@ -678,3 +678,23 @@ def test_a_restart_without_state_may_load_right_after_the_runs_first_version(run
     loop = Climber(run)
     announce(loop.model, first_weights() - 1)
     loop.climb(2)
+
+
+@pytest.mark.parametrize("in_closure", [False, True])
+def test_buffers_may_be_loaded_while_sam_has_moved_the_weights_away(run, in_closure):
+    model = nn.Sequential(nn.Linear(16, 32), nn.BatchNorm1d(32), nn.Linear(32, 4))
+    loop = Climber(run, model)
+
+    def passes():
+        loop.optimizer.zero_grad()
+        model(torch.randn(32, 16)).square().mean().backward()
+        ways = [(each.data, torch.randn_like(each) / 100) for each in model.parameters()]
+        for weights, way in ways:
+            weights += way
+        model[1].load_state_dict(dict(model[1].named_buffers()), strict=False)
+        for weights, way in ways:
+            weights -= way
+
+    for _ in range(20):
+        loop.optimizer.step(passes if in_closure else passes())
+    assert loop.site._steps == 20

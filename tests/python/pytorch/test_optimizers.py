@@ -8,7 +8,6 @@ import pytest
 import torch
 from headwater.pytorch.optimizers import Optimizers
 from headwater.pytorch.tensors import Inventory
-from known_bug import known_bug
 from local_run import PATIENCE_S, step_until
 from loops import RATE, Climber, assert_climbed, first_weights, make_model
 from torch import nn, optim
@@ -472,6 +471,19 @@ def test_a_ruined_optimizer_steps_like_a_new_one_after_the_reset(plain_run, kind
     torch.testing.assert_close(model["w"] - before, alone["w"] - first_weights())
 
 
+def test_after_a_reset_all_parameters_have_a_whole_state_with_one_count(plain_run):
+    """Megatron-Core can save no other, and torch's distributed checkpoints can load no other."""
+    model = make_model("w", "v")
+    loop = Climber(plain_run, model, optim.AdamW(model.parameters(), RATE))
+    loop.climb(5)
+    model["w"].grad.fill_(torch.nan)
+    loop.optimizer.step()
+    step_until(lambda: model["w"].isfinite().all(), lambda: loop.climb(1))
+    ruined, sound = (loop.optimizer.state[model[name]] for name in "wv")
+    assert ruined.keys() == sound.keys() == {"step", "exp_avg", "exp_avg_sq"}
+    assert ruined["step"] == sound["step"]
+
+
 @pytest.mark.parametrize("fused", [False, True])
 def test_a_site_is_reset_though_its_scaler_skips_every_step(plain_run, fused):
     model, scaler = make_model(), torch.amp.GradScaler("cpu", backoff_factor=0.999)
@@ -498,8 +510,8 @@ def test_a_reset_leaves_no_nan_in_a_local_parameter(plain_run):
         each.grad.fill_(torch.nan)
     loop.optimizer.step()
     step_until(lambda: loop.model["w"].isfinite().all(), lambda: loop.climb(1))
-    with known_bug("the run has no values for it"):
-        assert loop.model["own"].isfinite().all()
+    assert loop.model["own"].isfinite().all()
+    assert (loop.model["own"] > first_weights() + 3 * RATE).all()
 
 
 def test_a_sparse_momentum_is_mended_after_a_refusal(run):

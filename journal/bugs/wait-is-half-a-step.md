@@ -1,0 +1,18 @@
+# A site that had waited for samples trained on from old weights
+
+**Found by** an independent test that recorded a run, and one of the clients.
+
+**How it showed.** A site waited at the end of a set while the run made 120 versions. Its next update was refused as stale. A site that was revoked during a wait never said so.
+
+**Cause.** A wait only sealed or reset. It didn't merge, and only a step looked at a refusal.
+
+**Fix.** A wait in which the version changed ends with a merge, just before the loop gets its batch. `Take` tells a refused site that nothing is on its way, and Python raises the refusal.
+
+**Turned down.** Merging all through the wait is simpler. But a merge must first copy a clamp that followed the last step, and the same empty step could then seal it.
+A wait that ends with the data would so send what the loop wrote after its last step, such as a schedule-free optimizer's swap for evaluation.
+
+**Limits.** There is no merge while the loop holds a batch of another set, since it may be between a forward and a backward pass. Nor is there one if another thread takes the batch. That update may still be stale, and its samples then come again.
+
+**Tests.** `test_waits.py`, `test_torch_waits.py` and `test_all_ranks_have_the_runs_model_after_a_wait_for_samples`.
+
+**Cost.** One merge for each such wait.

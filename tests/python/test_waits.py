@@ -1,0 +1,51 @@
+"""A site that has waited for samples goes on as after any step."""
+
+import pytest
+from command import output
+from headwater import Data, RefusedError
+from local_run import PATIENCE_S, step_until
+from tally import StillWaitsError, Tally, after_each_wait
+
+
+def test_a_site_that_has_waited_for_samples_goes_on_from_the_runs_model(plain_run, monkeypatch):
+    def train_and_give_way():
+        holder.train([[7]])
+        if waiter.site.version.number > 40:  # Work from version 0 would be refused.
+            held.close()
+
+    holder, waiter = Tally(plain_run, 8), Tally(plain_run, 8)
+    (held := holder.site.batches(Data("rows", 4), 4))._supply.take(may_wait=True)
+    after_each_wait(monkeypatch, waiter.site, train_and_give_way)
+    batch = next(iter(waiter.site.batches(Data("rows", 4), 4)))
+    assert len(batch) == 4
+    assert waiter.counts[7] > 0
+    waiter.train([batch])
+    waiter.site.leave(PATIENCE_S)
+
+
+def test_a_site_that_is_refused_while_it_waits_for_samples_says_so(plain_run, monkeypatch):
+    def count_wait():
+        if not next(waits):
+            raise StillWaitsError
+
+    output("issue", plain_run.folder, "--region=north", "--site=a")
+    own = plain_run.folder / "credentials/sites/north/a.pem"
+    holder, waiter = Tally(plain_run, 4), Tally(plain_run, 4, name="a", credentials=own)
+    next(iter(holder.site.batches(Data("rows", 4), 4)))
+    batches, waits = waiter.site.batches(Data("rows", 4), 4), reversed(range(10))
+    output("revoke", plain_run.folder, "--region=north", "--site=a")
+    with pytest.raises(RefusedError):
+        step_until(lambda: False, lambda: waiter.site.step(0))
+    waiter.site._may_have_open_work = False
+    after_each_wait(monkeypatch, waiter.site, count_wait)
+    with pytest.raises(RefusedError):
+        next(iter(batches))
+
+
+def test_the_waits_between_passes_skip_no_step_of_the_schedule(plain_run):
+    tally, steps = Tally(plain_run, 8), []
+    for name in "abcde":
+        for batch in tally.site.batches(Data(name, 8), 2):
+            steps.append(tally.site.catch_up())
+            tally.train([batch])
+    assert steps == list(range(20))
