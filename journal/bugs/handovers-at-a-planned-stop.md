@@ -14,10 +14,23 @@
 **Fix of the first case.** A head tells its region's other machines whether it is drained, and a spare that takes its place starts as it last heard.
 We had thought that this needs the drain in the ledger. But upgrades and `restripe` rely on hubs that start undrained, and only a machine that runs can take over.
 
-**Why the second is open.** Leaving the handover out would change little, since a spare takes any stripe that has been silent for `takeover_s`.
-The run needs the old heads' disks in any case, because a majority of the votes is on them. The manual gives a safe order. On loopback, versions went on 2 s after the heads were started again.
+**Fix of the second case.** A stopping head that hears a willing spare asks the leader for its turn, and works on as usual meanwhile. `VoteMover` gives one turn at a time, and only while a majority of the other voters votes.
+A turn ends when the region votes again under a new grant, and agendas carry it to the next leader. No turn is given while a change of voters is open, and a change counts on no head that has asked.
 
-**Not tried.** A stopping head could tell the leader that it has a spare, and the leader could let such heads go one at a time.
+| Option | Outcome |
+|---|---|
+| No handover if other heads stop | A spare takes any stripe that has been silent for `takeover_s` |
+| Stop taking updates at once, and queue only the exit | Not built. The last region's sites would train alone through every other takeover, and the leader would have no successor |
+| Only voters' heads ask | Our first design. Spin stops the run with it: a newcomer's head goes while its promotion is open (`ONLY_VOTERS_ASK` in `spec/moves.pml`) |
+| **Every head with a spare asks, and works until its turn** | Chosen |
 
-**Test.** `test_spares_carry_a_drain_on_through_a_stop_and_a_crash_until_it_is_resumed` and `test_versions_go_on_when_heads_return_that_were_all_stopped_at_once`.
+Every wait ends. A voter that has been silent for 10 s isn't waited for, nor a spare after 60 s, nor a voter that is heard but hasn't voted in 5 minutes. A head whose spare stops goes at once.
+
+**Cost.** A stop takes a round trip longer. Stopping a whole run region by region, with each head before its spare, takes up to 10 s longer.
+
+**What is left.** Heads that crash can't queue, and no fix is possible for them. Let the heads of a and b be gone, and their spares hear c. Either the heads are dead, or they choose versions behind a cut, as P7 demands.
+The spares and c hear the same in both cases, so going on would fork the second.
+
+**Test.** `test_spares_go_on_with_no_refused_work_when_all_heads_are_asked_to_stop_at_once`, and a third of the simulator's seeds with spares, which stop any set of heads beside a change of voters.
+Also `test_spares_carry_a_drain_on_through_a_stop_and_a_crash_until_it_is_resumed` and `test_versions_go_on_when_heads_return_that_were_all_stopped_at_once`.
 `test_spares_go_on_when_the_heads_of_most_voters_stop_at_once` is expected to fail. It kills two of three heads, so only spares that held their heads' promises could pass it.

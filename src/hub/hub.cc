@@ -10,6 +10,7 @@
 
 #include "base/digest.h"
 #include "base/try.h"
+#include "global/leader/vote_mover.h"
 #include "hub/background_log.h"
 #include "hub/copies/keeper.h"
 #include "hub/copies/lender.h"
@@ -97,6 +98,14 @@ class Machine final : public Hub {
     status.host_troubles = {DescriptorShortage(), BackgroundLog::Trouble()};
     std::erase(status.host_troubles, "");
     return status;
+  }
+
+  bool AskForTurn() override {
+    if (peers_->HolderOf(0) != options_.machine || !peers_->HearsWillingSpare()) return true;
+    const std::scoped_lock lock(mutex_);
+    if (life_.over()) return true;
+    // A worker's stop makes the head start again.
+    return host_ != nullptr ? host_->AskForTurn() : Clock::now() >= may_start_until_;
   }
 
   std::optional<Status> Leave() override {
@@ -271,6 +280,7 @@ class Machine final : public Hub {
     peers_->OnWork(false);
     std::unique_lock lock(mutex_);
     std::unique_ptr<StripeHost> host = std::move(host_);
+    if (host != nullptr) may_start_until_ = Clock::now() + VoteMover::kTimeToReturn;
     lock.unlock();
     const std::scoped_lock unasked(askers_);
     return host;
@@ -357,6 +367,7 @@ class Machine final : public Hub {
                    .takeover = options_.config.takeover,
                    .disk = options_.data_dir.string()}};
   Motion lent_;
+  Instant may_start_until_;
   std::unique_ptr<StripeHost> host_;  // Only `thread_` changes it, and may read it with no lock.
   std::shared_mutex
       askers_;  // Keeps the host alive for calls that wait, and so can't hold `mutex_`.

@@ -85,6 +85,11 @@ class RunningHead final : private HubView, public StripeHost {
     return std::nullopt;
   }
 
+  bool AskForTurn() override {
+    wants_turn_ = true;
+    return has_turn_ || Stall();
+  }
+
   void Leave() override {
     drain_mark_.Retire();
     Control([this] { head_->Leave(); });
@@ -260,8 +265,10 @@ class RunningHead final : private HubView, public StripeHost {
     if (assignment().options.has_spares() && !head_->serving()) {
       if (const auto others = assignment().peers.ShownElsewhere()) head_->OnShownElsewhere(*others);
     }
+    if (wants_turn_) head_->AskForTurn();
     head_->OnTick();
     SettleAll();
+    has_turn_ = head_->has_turn();
     assignment().options.live->Hear(head_->voter_desk().voters());
     if (drain_mark_.EndsWith(head_->incarnation())) head_->Drain(false);
     if (shift_.region != nullptr) {
@@ -536,6 +543,8 @@ class RunningHead final : private HubView, public StripeHost {
 
   const std::unique_ptr<WorkerLinks> links_;
   std::atomic<std::uint64_t> origin_ = 0;
+  std::atomic<bool> wants_turn_ = false;
+  std::atomic<bool> has_turn_ = false;
   Lines lines_;             // Of the last shift.
   bool had_sites_ = false;  // In the last whole shift.
   DrainMark drain_mark_{assignment().options.runtime_dir};

@@ -23,6 +23,8 @@ struct Motion {
 // it began with is too old for any.
 class StopLimit {
  public:
+  static constexpr Duration kLongestWait = std::chrono::hours(1);
+
   StopLimit(std::uint64_t max_staleness, const Motion& first, Instant now)
       : max_staleness_(max_staleness),
         first_version_(first.version),
@@ -50,7 +52,6 @@ class StopLimit {
  private:
   static constexpr Duration kLeastWait = std::chrono::seconds(60);
   static constexpr int kVersions = 4;
-  static constexpr Duration kLongestWait = std::chrono::hours(1);
   // When links fall, several cuts are made within seconds, and a few more later.
   static constexpr Duration kOneTry = std::chrono::seconds(4);
   static constexpr int kMostTries = 5;

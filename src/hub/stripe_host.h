@@ -39,6 +39,8 @@ class StripeHost : private Jobs, private StripeView {
   [[nodiscard]] const Assignment& assignment() const { return assignment_; }
   [[nodiscard]] Mesh& mesh() { return *mesh_; }
   [[nodiscard]] Motion motion() const;
+  // As in Head. Call it again and again: it returns whether the turn has come.
+  virtual bool AskForTurn() { return true; }
   // Makes the hub finish its work, so that Poll then gives a cause.
   virtual void Leave() = 0;
 

@@ -129,6 +129,19 @@ def train_with_spares_everywhere(cluster):
         eventually(lambda own=region: cluster.status(own).get("spares_up"))
 
 
+def test_spares_go_on_with_no_refused_work_when_all_heads_are_asked_to_stop_at_once(make):
+    cluster = make(1, 1)
+    train_with_spares_everywhere(cluster)
+    for region in cluster.regions:
+        cluster.processes[region].terminate()
+    for region in cluster.regions:
+        assert cluster.processes[region].wait(120) == 0
+    for region in cluster.regions:
+        eventually(lambda own=region: cluster.status(own).get("voting"))
+    cluster.advances()
+    assert {fate["verdict"] for fate in cluster.events("oslo", "fate")} == {"applied"}
+
+
 def test_spares_go_on_when_the_heads_of_most_voters_stop_at_once(make):
     cluster = make(1, 1)
     train_with_spares_everywhere(cluster)

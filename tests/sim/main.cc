@@ -102,6 +102,10 @@ void RunSeed(ClusterMaker make, std::uint64_t seed, const Options& options) {
     nemesis.StopSome();
     RequireProgress(world, *cluster, "no progress after hubs were stopped and started");
   }
+  if (world.spares() && options.kind != "agreement" && seed % 3 == 1) {
+    nemesis.StopHeadsForSpares();
+    RequireProgress(world, *cluster, "no progress after heads had handed over to their spares");
+  }
   if (seed % 10 == 0) {
     nemesis.CutOffForLong();
     RequireProgress(world, *cluster, "no progress after a long cut");

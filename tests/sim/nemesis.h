@@ -22,6 +22,9 @@ class Nemesis {
   void Operate();
   // With no faults: asks some hubs to stop at once, or all. Each must finish its work, and soon.
   void StopSome();
+  // With no faults: asks some heads to stop, or all, while the voters may change. None starts
+  // again.
+  void StopHeadsForSpares();
   // With no faults: cuts one hub off until its work is too old for any version, if the others go
   // on.
   void CutOffForLong();
@@ -81,6 +84,7 @@ class Nemesis {
   void TakeOverAcrossAPartition();
   void TakeBackAndVouch();
   void TakeOverIn(RegionId region);
+  void HandToSpare(HostId head, const std::function<void()>& then);
   // Makes a spare the holder, without starting it. Empty if the region may not be impaired.
   std::optional<HostId> CallSpare(RegionId region);
   // Moves the holder's stripes but `replaced` to `spare`, which becomes the holder.

@@ -8,6 +8,7 @@ namespace {
 
 // Machines that hear each other again, or whose link is silent, stop well within this time.
 constexpr double kLongestToStopS = 10;
+constexpr Duration kTimeForEachStop = std::chrono::seconds(90);
 
 bool Whole(const Machine& machine) {
   return machine.stripe_gone == decltype(machine.stripe_gone){};
@@ -54,6 +55,51 @@ void Nemesis::TakeBackAndVouch() {
     Strand(spare, head);
     Boot(head);
     for (int word = 0; word < 3; ++word) VouchIfTrue(head, Outage());
+  });
+}
+
+void Nemesis::StopHeadsForSpares() {
+  if (world_.quorum().size() < kFewestVoters) return;
+  const double chance = random_.OneOf({0.5, 1.0});
+  const double within_s = random_.OneOf({0.0, 2.0, 10.0});
+  std::size_t stopping = 0;
+  for (RegionId region = 0; region < world_.regions(); ++region) {
+    if (!random_.Chance(chance)) continue;
+    ++stopping;
+    world_.After(random_.Seconds(0, within_s), [this, region, &stopping] {
+      world_.Trace(region, "== is asked to stop, and has a spare");
+      HandToSpare(world_.region(region).holder, [&stopping] { --stopping; });
+    });
+  }
+  const std::size_t sets = world_.voter_sets().size();
+  const auto changed = world_.voters_change() ? std::optional(NextToChange()) : std::nullopt;
+  const auto all_vote = [&] {
+    if (changed && world_.voter_sets().size() == sets) {
+      AskToChange(*changed);
+      return false;
+    }
+    return stopping == 0 && std::ranges::all_of(world_.quorum().replicas(), [this](RegionId id) {
+             return world_.holder(id).process && Votes(*world_.holder(id).process);
+           });
+  };
+  World::Require(world_.RunUntil(kTimeForEachStop * world_.regions().value(), all_vote),
+                 "planned stops have stopped the run");
+}
+
+void Nemesis::HandToSpare(HostId head, const std::function<void()>& then) {
+  world_.AfterOn(head, std::chrono::milliseconds(50), [=, this](Process& process) {
+    if (!process.AskForTurn()) return HandToSpare(head, then);
+    AwaitLeaving(head, Instant::max(), [=, this](bool finished) {
+      World::Require(finished, "a head handed over before its work was judged");
+      const HostId spare = (head + world_.regions()) % world_.hosts();
+      world_.machine(spare).disk.LosePower(0);
+      if (random_.Chance(0.8)) world_.machine(spare).disk.TakeCopy(0, world_.machine(head).disk, 0);
+      MoveHub(spare, 0);
+      world_.After(random_.Seconds(0, random_.OneOf({0.5, 3.0, 20.0})), [=, this] {
+        Boot(spare);
+        then();
+      });
+    });
   });
 }
 

@@ -25,6 +25,10 @@ class WholeHub : public WanProcess {
   void OnMessage(StripeId stripe, RegionId from, const std::string& message) override;
   void OnParcel(StripeId stripe, RegionId from, const Parcel& parcel) override;
   void Settle(StripeId stripe) override;
+  bool AskForTurn() override {
+    head_->AskForTurn();
+    return head_->has_turn();
+  }
   bool Leave() override;
   [[nodiscard]] bool finished() const override { return region_->all_judged(); }
   [[nodiscard]] bool superseded() const override { return head().superseded(); }

@@ -35,6 +35,8 @@ class Process {
   [[nodiscard]] virtual bool informed() const { return true; }
   // Whether it has learned that another process is its hub now.
   [[nodiscard]] virtual bool superseded() const { return agreement().displaced(); }
+  // As Hub::AskForTurn.
+  virtual bool AskForTurn() { return true; }
   // As on SIGTERM. Call it again and again: it returns whether the process may end.
   virtual bool Leave() = 0;
   [[nodiscard]] virtual bool finished() const { return true; }

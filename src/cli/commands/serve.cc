@@ -224,8 +224,15 @@ Status Leave(Hub& hub, const ClusterConfig& config, const Signals& signals,
   constexpr const char* kUnfinished =
       "stopping without waiting; work that is not yet in a version may be lost";
   const Instant began = Clock::now();
+  // The hub works on meanwhile, so half of the time is kept for its last verdicts.
+  const Instant turn_by =
+      began + (arguments.has_stop_s ? FromSeconds(arguments.stop_s) : StopLimit::kLongestWait) / 2;
+  while (!removed() && Clock::now() < turn_by && !hub.AskForTurn()) {
+    if (signals.Wait(std::chrono::milliseconds(20)) == SIGINT)
+      return Error{ErrorCode::kCancelled, kUnfinished};
+  }
   bool has_explained = false;
-  for (StopLimit limit(config.max_staleness, hub.motion(), began);;) {
+  for (StopLimit limit(config.max_staleness, hub.motion(), Clock::now());;) {
     if (const std::optional<Status> left = hub.Leave()) return *left;
     if (signals.Wait(std::chrono::milliseconds(20)) == SIGINT)
       return Error{ErrorCode::kCancelled, kUnfinished};

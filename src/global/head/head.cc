@@ -171,6 +171,7 @@ void Head::Advance() {
     current_ = IsCurrent();
     Report();
     Restock();
+    if (HasLeadersAgenda()) turn_.Note(agenda_, context_.now());
     departure_.Note(context_.now(), agreement_.leader().has_value(), agenda_.may_go(), !at_rest());
   }
   SendOrders();
@@ -381,6 +382,7 @@ proto::Report Head::MakeReport() {
   report.set_bytes_per_s(static_cast<float>(link_bytes_per_s()));
   report.set_current(current_);
   report.set_leaving(departure_.begun());
+  report.set_moves(turn_.asked());
   if (!context_.ledger.version()) {
     if (const auto offer = reports_.offer()) *report.mutable_offer() = *offer;
     if (agenda_.has_first() && report.has_offer()) {
@@ -505,6 +507,7 @@ std::string Head::waiting_for() const {
                        applied()->number);
   }
   if (departure_.begun()) return "it is stopping";
+  if (turn_.asked()) return "it stops once enough other regions vote for its spare to recover";
   if (contributor_->intake() != Intake::kAll) {
     return fmt::format("it is {}; `headwater resume` undoes that",
                        at_rest() ? "drained" : "draining");

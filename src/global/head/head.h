@@ -22,6 +22,7 @@
 #include "global/head/shown.h"
 #include "global/head/site_claims.h"
 #include "global/head/tenancy.h"
+#include "global/head/turn_to_stop.h"
 #include "global/head/voter_desk.h"
 #include "mesh/wan.h"
 
@@ -89,6 +90,12 @@ class Head : private AgreementHost {
   void OnShownElsewhere(const Shown& others);
   // By this process, and by earlier ones on this disk. No entries until it has recovered.
   [[nodiscard]] Shown shown() const;
+  // Its machine will stop, and a spare take its place. It works on as usual until Leave.
+  void AskForTurn() { turn_.Ask(); }
+  // Whether that spare could recover now, or waiting longer won't help.
+  [[nodiscard]] bool has_turn() const {
+    return turn_.has_come(context_.now()) || !(agreement_.may_vote() || agreement_.fit_to_vote());
+  }
   // Gets the last delta judged, and gives up its shards and the lead. It can't be undone.
   void Leave();
   // Whether it has done so, or waiting longer won't help.
@@ -203,6 +210,7 @@ class Head : private AgreementHost {
   Serving serving_;
   proto::Agenda agenda_;
   Leading leading_;
+  TurnToStop turn_{context_.now()};
   Departure departure_;
   Restocking restocking_;
 

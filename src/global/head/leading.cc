@@ -26,6 +26,7 @@ bool Leading::Advance(const Own& own) {
     coordinator_.emplace(context_.config, context_.ledger, agreement_.ballot(),
                          SlicePlan(agenda_.owners().begin(), agenda_.owners().end()),
                          context_.now(), agenda_.ballot());
+    coordinator_->Inherit(agenda_);
   }
   Coordinator& coordinator = coordinator_.value();
   if (own.leaving) coordinator.WindDown(context_.self);

@@ -34,6 +34,7 @@ Coordinator::Coordinator(const ClusterConfig& config, const Ledger& ledger, Ball
       ballot_(ballot),
       roster_(config, now, former),
       leavers_(roster_, ballot),
+      mover_(config, ledger, roster_, now),
       policy_(config, std::move(former_plan), now),
       lessor_(ledger, roster_, now),
       sent_(kMaxRegions) {
@@ -82,6 +83,7 @@ Coordinator::Effects Coordinator::Advance(bool can_propose, Instant now) {
   MindLeavers(now);
   if (can_propose && changer_.due() && roster_.settled()) {
     effects_.voters = changer_.due();
+    change_is_open_ = true;
     can_propose = false;
   }
   if (can_propose) effects_.proposal = NextManifest(now);
@@ -231,6 +233,7 @@ void Coordinator::MindLeavers(Instant now) {
   if (leavers_.Review(policy_.terms(), cuts_, ledger_.version().value_or(0),
                       closing_ != Closing::kNotDue))
     ++revision_;
+  if (mover_.Review(change_is_open_, now)) ++revision_;
 }
 
 void Coordinator::ListLateDeltas() {
@@ -448,6 +451,7 @@ proto::Agenda Coordinator::MakeAgenda(RegionId to, Instant now) const {
   agenda.set_revision(revision_);
   agenda.set_last_serial(last_serial_);
   agenda.set_may_go(leavers_.may_go(to));
+  mover_.Describe(to, agenda);
   agenda.set_to_nonce(roster_.report(to).nonce());
   if (!ledger_.version()) {
     if (first_.pick()) {

@@ -24,6 +24,7 @@
 #include "global/leader/open_cut.h"
 #include "global/leader/reunion.h"
 #include "global/leader/shares.h"
+#include "global/leader/vote_mover.h"
 #include "global/leader/voter_changer.h"
 #include "ledger/ledger.h"
 
@@ -45,6 +46,7 @@ class Coordinator {
   Coordinator(const ClusterConfig& config, const Ledger& ledger, Ballot ballot,
               SlicePlan former_plan, Instant now, Ballot former = 0);
 
+  void Inherit(const proto::Agenda& former) { mover_.Inherit(former); }
   void OnReport(RegionId from, const proto::Report& report, Instant now);
   // This leader is leaving. If another could lead, it finishes its open cuts and makes no more.
   void WindDown(RegionId self) { leavers_.WindDown(self); }
@@ -110,9 +112,11 @@ class Coordinator {
   Ballot ballot_;
   HubRoster roster_;
   Leavers leavers_;
+  VoteMover mover_;
   Closer closer_{ledger_, roster_};
   FirstVersion first_;
   VoterChanger changer_{config_, ledger_, roster_, ballot_};
+  bool change_is_open_ = false;  // Until the ballot ends.
   Historian historian_{config_, ledger_, roster_};
   RestoreStage restore_ = RestoreStage::kNone;  // Meanwhile no cut can know its version.
   Instant restore_began_;

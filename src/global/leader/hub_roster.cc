@@ -105,6 +105,10 @@ bool HubRoster::speaks(RegionId region, Instant now) const {
   return now - members_[region].really_heard_at < kSilence;
 }
 
+Duration HubRoster::silence(RegionId region, Instant now) const {
+  return now - std::max(members_[region].really_heard_at, started_at_);
+}
+
 bool HubRoster::gone(RegionId region) const {
   return removed(region) &&
          clock_.now() - members_[region].heard_at.value_or(Duration()) > kGoneAfter;

@@ -32,6 +32,8 @@ class HubRoster {
   [[nodiscard]] bool live(RegionId region) const;
   // Heard lately by the real clock. Unlike `live`, it also ends while the leader hears no majority.
   [[nodiscard]] bool speaks(RegionId region, Instant now) const;
+  // By the real clock, and for no longer than this leader has led.
+  [[nodiscard]] Duration silence(RegionId region, Instant now) const;
   // Removed, and silent for so long that no more work will come from it.
   [[nodiscard]] bool gone(RegionId region) const;
   [[nodiscard]] const proto::Report& report(RegionId region) const {

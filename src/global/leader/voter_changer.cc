@@ -61,7 +61,7 @@ bool VoterChanger::Ready(RegionId region, Lag lag) const {
   // One that has yet to learn of the last change may then have to recover.
   const std::vector<std::uint64_t>& changed_at = ledger_.seating().changed_at;
   if (!changed_at.empty() && report.whole_at() < changed_at.back()) return false;
-  if (report.whole_at() == 0 || report.leaving() || report.disk_failing() ||
+  if (report.whole_at() == 0 || report.leaving() || report.moves() || report.disk_failing() ||
       MachineOf(report) >= kMaxStripes + kMaxSpares) {
     return false;
   }
