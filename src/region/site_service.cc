@@ -228,8 +228,12 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     const proto::Hello& hello = message.hello();
     if (hello.probe()) return AnswerProbe(*connection, peer);
     Result<Applicant> applicant = ReadHello(hello, peer, region_name_);
-    if (applicant.ok() && !applicant->newest_seen && !has_model_ && options_.fits) {
-      if (Status fits = options_.fits(*applicant->layout); !fits.ok()) applicant = fits.error();
+    const bool may_give = applicant.ok() && (applicant->held || !applicant->newest_seen);
+    if (may_give && !has_model_ && options_.fits) {
+      const Status fits = options_.fits(*applicant->layout);
+      // A running site trains on, and dials again. Only the run's model shows who is at fault.
+      if (!fits.ok() && applicant->held) return connection->Finish();
+      if (!fits.ok()) applicant = fits.error();
     }
     Tell([&](Instant now) {
       connections_[connection->id()] = connection;

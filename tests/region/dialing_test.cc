@@ -1,4 +1,5 @@
 // A site whose way to its hub is in trouble.
+#include "client/scripted_hub.h"
 #include "net/relay.h"
 #include "region/test_hub.h"
 
@@ -44,6 +45,33 @@ TEST(Dialing, ALinkIsNotSilentWhileOneFrameTakesLongerThanT) {
   site.Step(1, 10, {});
   std::vector<float> delta;
   LeaveAndApply(hub, {&site}, delta);
+}
+
+TEST(Dialing, AHubsPauseDoesNotUseUpASitesPatienceWithItsNamesake) {
+  const TestAuthority authority;
+  ScriptedHub hub(authority.Issue(Role::kHub, "north"));
+  const std::string credential = testing::TempDir() + "namesake-" + std::to_string(RandomNonce());
+  std::ofstream(credential) << *IssueCredential(authority.pem(), {"run", Role::kSite, "north"});
+  float weight = 0;
+  const SiteOptions options{.hub = {hub.address(), credential},
+                            .tensors = {{{.name = "w", .shape = {1}}, &weight, 0, 1}}};
+  auto joining = std::async(std::launch::async, Site::Join, options);
+
+  constexpr Duration kSilence = 50ms;
+  proto::ToSite frame;
+  frame.mutable_refusal()->set_name_in_use(true);
+  frame.mutable_refusal()->set_silence_s(ToSeconds(kSilence));
+  for (const Duration pause : {Duration(), 40 * kSilence}) {
+    hub.Accept();
+    std::this_thread::sleep_for(pause);
+    hub.Write(frame);
+  }
+  frame.mutable_refusal()->set_name_in_use(false);
+  frame.mutable_refusal()->set_reason("it came a third time");
+  hub.Accept();
+  hub.Write(frame);
+  EXPECT_THAT(joining.get().error().message, testing::HasSubstr("a third time"));
+  std::filesystem::remove(credential);
 }
 
 }  // namespace

@@ -86,5 +86,21 @@ TEST_P(Strangers, OnlyTheRunsOwnLayoutRefusesASiteOrGivesItFingerprints) {
   EXPECT_TRUE(fresh.site->constants().empty());
 }
 
+TEST(StrangersModel, AHubDoesNotResumeFromOneThatItCannotHold) {
+  std::atomic<int> hellos = 0;
+  TestHub hub;
+  TestSite site(hub, "large");
+  hub.Begin(0);
+  ASSERT_TRUE(site.Join().ok());
+  hub.fits = [&](const Layout&) -> Status { return ++hellos, Error{ErrorCode::kRefused, "large"}; };
+  hub.Restart();
+  const auto resumed = [&] { return site.Step(), hub->view().open_base.has_value(); };
+  ASSERT_TRUE(Eventually([&] { return resumed() || hellos > 1; }));
+  EXPECT_FALSE(hub->view().has_sites);
+  hub->Grant(2);
+  hub.Adopt(0, 0);
+  EXPECT_TRUE(Eventually(resumed));
+}
+
 }  // namespace
 }  // namespace headwater::regional

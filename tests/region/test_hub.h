@@ -109,8 +109,8 @@ class TestHub {
     const auto send = [this](StripeId stripe, const proto::RegionOrder& order) {
       asio::post(*link_, [=, this] { EXPECT_TRUE(worker(stripe).OnOrder(order).ok()); });
     };
-    head_ =
-        SiteService::Start(config_, 0, stripes_.front(), {addresses_, {}, send, wake, had_sites});
+    head_ = SiteService::Start(config_, 0, stripes_.front(),
+                               {addresses_, {}, send, wake, had_sites, fits});
     head_->Serve();
     started.set_value();
   }
@@ -225,6 +225,7 @@ class TestHub {
   std::atomic<int> readers = 0;
   std::atomic<bool> readers_block = false;  // Each then holds one of the threads that read sockets.
   std::atomic<int> wakes = 0;
+  std::function<Status(const Layout&)> fits;  // From the next Restart on.
 
  private:
   RegionalStripe& Stripe(StripeId stripe) { return worker(stripe).vectors(); }

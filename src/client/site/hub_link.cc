@@ -15,6 +15,9 @@ namespace {
 
 constexpr Duration kDialTimeout = std::chrono::seconds(3);
 constexpr Duration kProbeEvery = std::chrono::seconds(1);
+// In units of T. After a longer gap between two refusals, the hub may have been paused or gone, and
+// has had no time to find a dead namesake silent.
+constexpr double kLongestGap = 0.25;
 
 bool IsForGood(const Error& error) {
   return error.code == ErrorCode::kRefused || error.code == ErrorCode::kInvalid;
@@ -138,7 +141,7 @@ void HubLink::Learn(const google::protobuf::RepeatedPtrField<std::string>& addre
 
 void HubLink::OnWelcome(const proto::Welcome& welcome) {
   welcomed_ = true;
-  name_in_use_since_.reset();
+  name_in_use_.reset();
   dialer_.Found(address_);
   Learn(welcome.site_addresses());
 }
@@ -151,10 +154,12 @@ Error HubLink::OnRedirect(const proto::Redirect& redirect) {
 
 Error HubLink::OnRefusal(const proto::Refusal& refusal) {
   if (refusal.name_in_use()) {
-    if (!name_in_use_since_) name_in_use_since_ = Clock::now();
-    if (ToSeconds(Clock::now() - *name_in_use_since_) < 2 * refusal.silence_s()) {
+    const Instant now = Clock::now();
+    if (!name_in_use_) name_in_use_ = {now, 0};
+    const double gap_s = ToSeconds(now - std::exchange(name_in_use_->refused_at, now));
+    name_in_use_->seconds += std::min(gap_s, kLongestGap * refusal.silence_s());
+    if (name_in_use_->seconds < 2 * refusal.silence_s())
       return {ErrorCode::kUnavailable, refusal.reason()};
-    }
   }
   return {ErrorCode::kRefused, "the hub refused this site: " + refusal.reason()};
 }

@@ -59,7 +59,11 @@ class HubLink {
   std::uint64_t connections_ = 0;
   bool welcomed_ = false;
   bool adrift_ = false;  // By the connection's head.
-  std::optional<Instant> name_in_use_since_;
+  struct NameInUse {
+    Instant refused_at;
+    double seconds;  // In which the hub has kept saying so.
+  };
+  std::optional<NameInUse> name_in_use_;
   std::thread thread_;
 };
 

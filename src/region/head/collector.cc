@@ -108,7 +108,7 @@ void Collector::RefuseUnseen(const SiteEntry& site, const std::string& reason, I
   exchange.name().PutIn(refused);
   refused.set_refusal(reason);
   for (const auto& [index, rank] : site.ranks) {
-    if (!exchange.due().contains(index)) driver_.Send(rank.connection, message);
+    if (rank.connected && !exchange.due().contains(index)) driver_.Send(rank.connection, message);
   }
 }
 

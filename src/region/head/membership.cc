@@ -341,7 +341,9 @@ void Membership::Refuse(SiteId site, const std::string& reason) {
   const Ground ground = other_model   ? Ground::kOtherModel
                         : earlier_run ? Ground::kEarlierRun
                                       : Ground::kAny;
-  for (const auto& [index, rank] : ranks) SendRefusal(rank.connection, reason, ground);
+  for (const auto& [index, rank] : ranks) {
+    if (rank.connected) SendRefusal(rank.connection, reason, ground);
+  }
   if (IsReordered(entry.first())) {
     Remove(site, "removed", "it will dial again, with its tensors in the run's order");
   } else if (ground == Ground::kEarlierRun) {
