@@ -6,10 +6,12 @@
 
 **Cause.** A wait only sealed or reset. It didn't merge, and only a step looked at a refusal.
 
-**Fix.** A wait in which the version changed ends with a merge, just before the loop gets its batch. `Take` tells a refused site that nothing is on its way, and Python raises the refusal.
+**Fix.** A wait in which the version changed ends with a merge. `Take` tells a refused site that nothing is on its way, and Python raises the refusal.
 
 **Turned down.** Merging all through the wait is simpler. But a merge must first copy a clamp that followed the last step, and the same empty step could then seal it.
 A wait that ends with the data would so send what the loop wrote after its last step, such as a schedule-free optimizer's swap for evaluation.
+
+**What went wrong.** The first form merged only if the wait ended with a batch. Its tests passed, but the first case didn't: there the set ends, and the loop goes on to another.
 
 **Limits.** There is no merge while the loop holds a batch of another set, since it may be between a forward and a backward pass. Nor is there one if another thread takes the batch. That update may still be stale, and its samples then come again.
 

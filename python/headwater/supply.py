@@ -134,15 +134,16 @@ class Supply:
                 continue
             self._has_run_out = outlook is not Outlook.READY
             if outlook is Outlook.READY:
-                if len(versions) > 1 and self._has_all_ranks():
-                    self.site._after_wait()
-                return taken
+                break
             if may_wait and not (self.per_step or self._ahead) and self._end_open_step():
                 continue
             if outlook is Outlook.DONE or not (may_wait and is_idle):
-                return None
+                break
             self.site._idle()
             time.sleep(ENDING_POLL_S)
+        if len(versions) > 1 and self._has_all_ranks():
+            self.site._after_wait()
+        return taken if outlook is Outlook.READY else None
 
     def remains(self) -> bool:
         self._end_open_step()

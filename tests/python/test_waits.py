@@ -7,16 +7,23 @@ from local_run import PATIENCE_S, step_until
 from tally import StillWaitsError, Tally, after_each_wait
 
 
-def test_a_site_that_has_waited_for_samples_goes_on_from_the_runs_model(plain_run, monkeypatch):
+@pytest.mark.parametrize("set_ends", [False, True])
+def test_a_site_that_has_waited_for_samples_goes_on_from_the_runs_model(
+    plain_run, monkeypatch, set_ends
+):
     def train_and_give_way():
         holder.train([[7]])
-        if waiter.site.version.number > 40:  # Work from version 0 would be refused.
+        if waiter.site.version.number > 40 and set_ends:  # Work from version 0 would be refused.
+            held._supply.receive_next(1)
+        elif waiter.site.version.number > 40:
             held.close()
 
     holder, waiter = Tally(plain_run, 8), Tally(plain_run, 8)
     (held := holder.site.batches(Data("rows", 4), 4))._supply.take(may_wait=True)
     after_each_wait(monkeypatch, waiter.site, train_and_give_way)
-    batch = next(iter(waiter.site.batches(Data("rows", 4), 4)))
+    batch = next(
+        each for name in ("rows", "more") for each in waiter.site.batches(Data(name, 4), 4)
+    )
     assert len(batch) == 4
     assert waiter.counts[7] > 0
     waiter.train([batch])
