@@ -356,6 +356,11 @@ A second reader found these checks weaker. Their repairs have had no second read
 
 The lossy audit still sees only each delta's last round, and no test requires a site's last rounding.
 
+## The age that a head expects
+
+`WorkAgesSoonerWhereDeltasAreJudgedLate` required [the discount of fresh work](bugs/fresh-work-is-discounted.md). The same discount is now required behind three unjudged deltas, and none after a late verdict.
+Four other `OpenDeltaTest`s counted on one version of lag with no delta in flight. Their work is now one version older, and their shares are unchanged.
+
 ## A second reading after 0.3.0
 
 A second reader found these checks weaker than at f12d6084, or unsure. The repairs have had no second reading.

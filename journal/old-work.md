@@ -16,6 +16,7 @@ S + 1 fresh ones could. The discount within S is gone, since it took say from an
 **Two tiers.** Only the leader knows a delta's final age, and it can only discount the whole delta. Left at that, one slow site would
 discount its whole region. So the head discounts an update that would make the delta too old, for the age that it expects from the
 last delta's. A fixed expectation of two versions would have discounted healthy sites on fast links, where deltas are judged sooner and sites lag more.
+The last delta's lag [misled too](bugs/fresh-work-is-discounted.md), so the head now counts only versions that are sure to come.
 
 **A slow region's own delay.** With rounds of two 10 s steps, a site merged a model that was a round old, and then trained on it for a round:
 about 15 versions of 3 s (calculated). So a round that two versions have passed is cut short. That needed no new mechanism, since a

@@ -200,6 +200,9 @@ class RegionalStripe {
   virtual void Edit(std::span<const Tile> tiles, const Change& change) = 0;
   // What the global tier multiplies an outer step by in the end, as of the newest version.
   virtual void SetGain(float gain) = 0;
+  // Corrects the weight decay in A for the gain that the closed delta will get. Without one, that
+  // delta is dropped. The region must have been held since Close.
+  virtual void CloseDecay(std::optional<float> gain) = 0;
 };
 
 }  // namespace headwater

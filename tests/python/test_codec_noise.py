@@ -141,7 +141,4 @@ def test_with_no_settings_every_step_is_in_the_model_after_a_clean_stop_of_three
         run.start()
         exported = load_file(run.export("west", options=["--timeout-s=100"]))["w"]
     times = np.linalg.lstsq(steps.T, exported)[0]
-    least = min(receipt.kept for receipt in site.receipts)
-    if times.min() < 0.98 and times.min() >= least - 0.02 and times.max() <= 1.02:
-        pytest.xfail("after a burst of versions, the hub discounts work for an age it won't reach")
     assert times == pytest.approx(1, abs=0.02)

@@ -11,7 +11,6 @@ import numpy as np
 import pytest
 from command import objects, output
 from headwater import ArraySite
-from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun, step_until
 
 LOSSLESS = "wan_bits = 32\nlan_bits = 32\nbeat = 0.1"
@@ -108,7 +107,7 @@ def test_the_decay_of_an_outage_acts_once(tmp_path):
         assert acted == pytest.approx(1, abs=0.05)
 
 
-def test_the_decay_of_a_cut_off_region_acts_at_most_once(tmp_path):
+def test_the_decay_of_a_cut_off_region_acts_once(tmp_path):
     """The two sides of the cut take turns, so neither hears the other."""
     regions = ["north", "east", "south"]
     run = lossless_run(tmp_path / "run", regions)
@@ -140,5 +139,4 @@ def test_the_decay_of_a_cut_off_region_acts_at_most_once(tmp_path):
         # The same steps made work, which gets the same share, and a gain of well over 1.5.
         marked, plain = run.exported()["w"][:2]
         steps = (marked - plain) / 1e-4
-        with known_bug("a cut-off hub expects the gain of an outage, and gets the usual one"):
-            assert decays < steps / 1.5
+        assert steps / 2.2 < decays < steps / 1.5

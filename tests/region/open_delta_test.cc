@@ -3,6 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <deque>
+#include <random>
+
 #include "main/known_bug.h"
 
 namespace headwater::regional {
@@ -10,7 +13,7 @@ namespace {
 
 using testing::HasSubstr;
 
-// S is 4, and a delta is expected to age by one version until it is judged.
+// S is 4.
 class OpenDeltaTest : public testing::Test {
  protected:
   static constexpr std::uint64_t kValues = 1024;
@@ -59,26 +62,55 @@ TEST_F(OpenDeltaTest, ADeltaIsAsOldAsItsOldestWork) {
 }
 
 TEST_F(OpenDeltaTest, OldWorkIsDiscountedOutsideTheWhiteningAndAgesNobodyElses) {
-  const auto outcomes = Round({UpdateOf("new", 50), UpdateOf("old", 42)}, 50);
+  const auto outcomes = Round({UpdateOf("new", 50), UpdateOf("old", 41)}, 50);
   EXPECT_EQ(outcomes[0].share, 0.5F);
   EXPECT_EQ(outcomes[1].share, 0.25F);
   EXPECT_EQ(outcomes[1].cutback.discount(), 0.5F);
   EXPECT_EQ(plain_, (std::vector{false, true}));
   const ClosedDelta closed = delta_.Close(50);
   EXPECT_EQ(closed.base, 50);
-  EXPECT_THAT(closed.rebased, testing::ElementsAre(testing::Pair(42, 9)));
+  EXPECT_THAT(closed.rebased, testing::ElementsAre(testing::Pair(41, 9)));
 }
 
 TEST_F(OpenDeltaTest, ADiscountOutlivesBothNormalizationsOfALoneSite) {
-  EXPECT_EQ(Round({UpdateOf("old", 42)}, 50)[0].share, 0.5F);
+  EXPECT_EQ(Round({UpdateOf("old", 41)}, 50)[0].share, 0.5F);
   EXPECT_EQ(delta_.Close(50).steps, 2);
 }
 
-TEST_F(OpenDeltaTest, WorkAgesSoonerWhereDeltasAreJudgedLate) {
+TEST_F(OpenDeltaTest, WorkIsOlderByAVersionForEachDeltaThatWaitsBeforeIt) {
+  for (int deltas = 0; deltas < 3; ++deltas) delta_.Close(53);
+  EXPECT_FLOAT_EQ(Round({UpdateOf("site", 50)}, 53)[0].cutback.discount(), 5.0F / 7);
+}
+
+TEST_F(OpenDeltaTest, DeltasThatWereJudgedLateAgeNoLaterWork) {
   Round({UpdateOf("site", 50)}, 50);
   delta_.Close(50);
-  delta_.Judged(53);
-  EXPECT_FLOAT_EQ(Round({UpdateOf("site", 50)}, 53)[0].cutback.discount(), 5.0F / 7);
+  delta_.Judged(54);
+  EXPECT_FALSE(Round({UpdateOf("site", 52)}, 54)[0].cutback.has_discount());
+}
+
+TEST_F(OpenDeltaTest, NoUpdateIsDiscountedForAnAgeThatItDoesNotReach) {
+  std::mt19937 random(1);
+  std::uint64_t newest = 50;
+  std::uint64_t held = newest;
+  std::deque<ClosedDelta> unjudged;
+  int exact = 0;
+  for (int event = 0; event < 3000; ++event) {
+    const std::uint64_t kind = random() % 6;
+    if (kind == 0) Round({UpdateOf("site", held - random() % 7)}, held);
+    if (kind == 1 && delta_.base()) unjudged.push_back(delta_.Close(held));
+    if (kind == 2) held = newest;
+    if (kind < 3) continue;
+    delta_.SetNewest(++newest);
+    if (kind == 3 || unjudged.empty()) continue;
+    for (const auto& [base, age] : unjudged.front().rebased) {
+      ASSERT_LE(age, newest - 1 - base) << event;
+      exact += age == newest - 1 - base ? 1 : 0;
+    }
+    unjudged.pop_front();
+    delta_.Judged(newest);
+  }
+  EXPECT_GT(exact, 10);
 }
 
 TEST_F(OpenDeltaTest, FarOlderWorkIsRefusedAndBookedWithTheNextDelta) {
@@ -190,13 +222,13 @@ TEST_F(OpenDeltaTest, AnUpdateOnTopOfARefusedOneIsNotHeldForItsPeers) {
 }
 
 TEST_F(OpenDeltaTest, ASiteThatMissedTheEndOfAnOutageIsOlderByItsLength) {
-  delta_.SetMissedOutage({52, 96});
+  delta_.SetMissedOutage({52, 97});
   EXPECT_FLOAT_EQ(Round({LongUpdateOf("late")}, 52)[0].share, 0.05F);
 }
 
 // As when a restarted hub has adopted some versions before its sites' work comes.
 TEST_F(OpenDeltaTest, ALongUpdateIsNotAddedInFullToVersionsThatHaveItsProgress) {
-  EXPECT_LT(Round({LongUpdateOf("site")}, 57)[0].share, 0.6);
+  EXPECT_LT(Round({LongUpdateOf("site")}, 58)[0].share, 0.6);
 }
 
 TEST_F(OpenDeltaTest, TheRegionCountsNoMoreStepsThanSitesThatPauseInTurn) {

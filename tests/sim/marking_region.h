@@ -63,6 +63,7 @@ class MarkingRegion : public SimRegion {
       shared.value().Settle(sequence, kept);
     }
     void SetGain(float /*gain*/) override {}
+    void CloseDecay(std::optional<float> /*gain*/) override {}
 
     const MarkingRegion& region;
     StripeId stripe;

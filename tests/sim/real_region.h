@@ -67,6 +67,7 @@ class RealRegion final : public SimRegion, private regional::RegionDriver {
       shared.value().Settle(sequence, kept);
     }
     void SetGain(float /*gain*/) override {}
+    void CloseDecay(std::optional<float> /*gain*/) override {}
 
     StripeId id = 0;
     std::uint32_t stripes = 1;

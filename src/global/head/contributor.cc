@@ -99,7 +99,7 @@ bool Contributor::Advance(bool has_leader, const std::optional<Version>& exact,
   situation_.open_base = region.open_base;
   if (adoption_is_due()) BeginAdoption(candidate.value());
   if (!adoption_ && seal_is_due()) BeginSeal();
-  if (!(adoption_ && adoption_->holds_rounds)) {
+  if (!(adoption_ && adoption_->holds_rounds) && !(sealing_ && sealing_->order.has_gain())) {
     holding_since_.reset();
     region_.Release();
   }

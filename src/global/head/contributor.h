@@ -39,6 +39,8 @@ class Contributor {
   [[nodiscard]] const Divergence& divergence() const { return divergence_; }
 
   void SetJoiningPoint(const JoiningPoint& point) { run_.joining = point; }
+  [[nodiscard]] bool foresees_outage() const { return sealer_.ForeseesOutage(); }
+  void SetOutageConfirmed(bool confirmed) { situation_.outage_confirmed = confirmed; }
   void SetIntake(Intake intake);
   [[nodiscard]] Intake intake() const { return situation_.intake; }
   // Whether intake is limited, and every update that was taken has its verdict.

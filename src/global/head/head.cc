@@ -196,6 +196,7 @@ void Head::MoveModel() {
   serving_.Advance();
   if (serving_.leaderless() || (confirmation_ && agreement_.Confirmed(*confirmation_)))
     ledger_lags_ = false;
+  ConfirmOutage();
   if (claims_->Advance()) contributor_->OnStranger();
   contributor_->SetJoiningPoint(serving_.leaderless() ? JoiningPoint() : claims_->joining_point());
   const std::optional<Version> offer = serving_.OfferToRegion(*claims_);
@@ -310,6 +311,16 @@ void Head::ConfirmAfterGap() {
   } else if (!confirmation_ && agreement_.recovered()) {
     confirmation_ = agreement_.Confirm();
   }
+}
+
+// A cut may be too short for the hub to miss its leader, and still look like an outage.
+void Head::ConfirmOutage() {
+  if (!confirmation_ || !contributor_->foresees_outage()) {
+    outage_ticket_.reset();
+  } else if (!outage_ticket_ && agreement_.recovered()) {
+    outage_ticket_ = agreement_.Confirmed(*confirmation_) ? agreement_.Confirm() : *confirmation_;
+  }
+  contributor_->SetOutageConfirmed(outage_ticket_ && agreement_.Confirmed(*outage_ticket_));
 }
 
 std::optional<VersionNumber> Head::leaders_version() const {

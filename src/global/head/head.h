@@ -175,6 +175,7 @@ class Head : private AgreementHost {
   void SendOrders();
   [[nodiscard]] bool HasLeadersAgenda() const;
   void ConfirmAfterGap();
+  void ConfirmOutage();
   [[nodiscard]] bool IsCurrent() const;
   [[nodiscard]] bool MayAskForGrant() const;
   [[nodiscard]] LedgerIndex WholeAt() const;
@@ -225,6 +226,7 @@ class Head : private AgreementHost {
 
   std::optional<RegionId> leader_;
   std::optional<std::uint64_t> confirmation_;  // The ticket, since it last had no leader.
+  std::optional<std::uint64_t> outage_ticket_;
   ReportPacer pacer_;
 };
 

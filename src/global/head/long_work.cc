@@ -1,7 +1,10 @@
 #include "global/head/long_work.h"
 
 #include <algorithm>
+#include <utility>
 
+#include "global/leader/reunion.h"
+#include "global/leader/update_rule.h"
 #include "work/lateness.h"
 
 namespace headwater {
@@ -9,6 +12,7 @@ namespace {
 
 // Outages that follow each other must not become the usual, but a new pace must.
 constexpr std::size_t kDeltasOfANewPace = 3;
+constexpr VersionNumber kRecentVersions = 4;
 
 }  // namespace
 
@@ -26,7 +30,29 @@ void LongWork::OnAdopt(VersionNumber version, std::uint64_t settled_sequence) {
   if (missed.version > 0) missed_outage_ = missed;
 }
 
-ReportedWork LongWork::OnSeal(const ClosedDelta& delta) {
+LongWork::Sealed LongWork::OnSeal(const ClosedDelta& delta, VersionNumber parent) {
+  const ReportedWork work = Measure(delta);
+  const bool ends_outage = Of(work, parent).ends_outage;
+  if (!std::exchange(told_outage_, false) && !ends_outage) return {work.length};
+  return {work.length, ends_outage ? 1 : UsualGain()};
+}
+
+// No single version tells, since those around a cut may hold few regions.
+double LongWork::UsualGain() const {
+  const Ledger& ledger = context_.ledger;
+  const VersionNumber newest = ledger.version().value();
+  std::set<RegionId> regions = WorkedSince(ledger, newest - std::min(newest, kRecentVersions));
+  regions.insert(context_.self);
+  const Progress progress = ledger.progress();
+  const RunSoFar run{progress.steps - progress.restore.undone_steps,
+                     ledger.at(ledger.IndexOf(newest)).drift()};
+  const std::vector shares(regions.size(), 1.0F);
+  const ClusterConfig& config = context_.config;
+  return ComingGain(config, OuterRuleFor(config, shares, run.drift.version_steps(), run))
+      .value_or(1);
+}
+
+ReportedWork LongWork::Measure(const ClosedDelta& delta) {
   ReportedWork work{context_.self, delta.base, Length(delta.counted_steps, delta.stride.step_s),
                     delta.counted_steps * delta.stride.step_s};
   if (own_steps_.size() == kDeltasOfANewPace) own_steps_.pop_front();
@@ -55,6 +81,7 @@ proto::Outlook LongWork::Review(VersionNumber newest) {
   if (work.base < missed.version) missed_ = missed.version;
   const Appraisal appraisal = Of(work, newest);
   outlook.set_outage(appraisal.ends_outage);
+  told_outage_ |= appraisal.ends_outage;
   // A stripe leaves a sealed delta out of R by itself, once that is stale.
   if (!appraisal.ends_outage && appraisal.discount < 1 && (!sealed_ || appraisal.missed_outage)) {
     outlook.set_discount(static_cast<float>(appraisal.discount));

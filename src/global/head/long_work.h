@@ -20,12 +20,18 @@ VersionNumber BaseOfMost(const ClosedDelta& delta);
 
 class LongWork {
  public:
+  struct Sealed {
+    double length = 0;
+    std::optional<double> gain;  // As in proto::Task::Seal.
+  };
+
   LongWork(const HeadContext& context, const RegionalTier& region)
       : context_(context), region_(region) {}
 
   // The region moves onto `version`, which has settled its deltas up to `settled_sequence`.
   void OnAdopt(VersionNumber version, std::uint64_t settled_sequence);
-  ReportedWork OnSeal(const ClosedDelta& delta);
+  // For a delta that is to follow version `parent`.
+  Sealed OnSeal(const ClosedDelta& delta, VersionNumber parent);
   // For the sealed work and the open delta, while the run is at version `newest`.
   proto::Outlook Review(VersionNumber newest);
 
@@ -40,6 +46,8 @@ class LongWork {
   }
 
  private:
+  ReportedWork Measure(const ClosedDelta& delta);
+  [[nodiscard]] double UsualGain() const;
   [[nodiscard]] Appraiser appraiser() const;
   [[nodiscard]] ReportedWork Open() const;
   [[nodiscard]] double Length(double steps, double step_s) const;
@@ -55,6 +63,7 @@ class LongWork {
   std::deque<double> own_steps_;  // Of its last deltas, which may usually have more than a version.
   std::optional<ReportedWork> sealed_;  // The newest long delta, until it is settled.
   std::uint64_t sealed_sequence_ = 0;
+  bool told_outage_ = false;  // By any outlook since the last seal.
 };
 
 }  // namespace headwater

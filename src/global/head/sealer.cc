@@ -52,6 +52,8 @@ bool Sealer::IsDue() const {
   }
   // The agenda is out of date, and a newer one is on its way.
   if (version <= context_.ledger.version()) return false;
+  // What a hub hears first after a cut may be as old as the cut, and the run may have gone on.
+  if (!situation_.outage_confirmed && ForeseesOutage()) return false;
   if (adopted->number + 1 >= version || agenda.off_beat()) return true;
   // A hub that has missed a cut may be too slow ever to meet the moment below.
   if (last_aimed_version_ + 1 < version) return true;
@@ -64,12 +66,17 @@ bool Sealer::IsDue() const {
                      : version - 1 <= agenda.chosen_version();
 }
 
+bool Sealer::ForeseesOutage() const {
+  const VersionNumber version = situation_.agenda.next_version();
+  return version > 0 && adopter_.adopted() && long_work_.OpenIsAnOutage(version - 1);
+}
+
 Sealing Sealer::Begin(Instant held_since) {
   const proto::Agenda& agenda = situation_.agenda;
   const bool is_last = region_.view().at_rest && !agenda.left_behind();
   double bits = is_last ? BitsOfLast(agenda.bits()) : agenda.bits();
   // The noise of an outage's work would be as large as many versions.
-  if (long_work_.OpenIsAnOutage(agenda.next_version() - 1)) bits = std::max(bits, kOutageBits);
+  if (ForeseesOutage()) bits = std::max(bits, kOutageBits);
   proto::Task::Seal order;
   order.set_bits(bits);
   order.set_half_feedback(agenda.half_feedback());
@@ -78,8 +85,9 @@ Sealing Sealer::Begin(Instant held_since) {
   *order.mutable_delta() = ToProto(DeltaId{context_.self, situation_.incarnation, work.sequence});
   order.set_base(work.base);
   order.set_aimed_version(agenda.next_version());
-  return {
-      .work = work, .order = order, .began = held_since, .length = long_work_.OnSeal(work).length};
+  const auto [length, gain] = long_work_.OnSeal(work, agenda.next_version() - 1);
+  if (gain) order.set_gain(static_cast<float>(*gain));
+  return {.work = work, .order = order, .began = held_since, .length = length};
 }
 
 void Sealer::Finish(const Sealing& sealing, const proto::TaskResult& result,

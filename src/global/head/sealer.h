@@ -32,6 +32,8 @@ class Sealer {
         long_work_(long_work) {}
 
   [[nodiscard]] bool IsDue() const;
+  // Whether a delta that is sealed now would end one, for all that the hub has heard.
+  [[nodiscard]] bool ForeseesOutage() const;
   // The region must be held, and has been since `held_since`.
   Sealing Begin(Instant held_since);
   // All stripes have sealed it. Completes its header.

@@ -13,6 +13,7 @@ DeltaMaker::DeltaMaker(const ClusterConfig& config, const GlobalModel& model,
     : config_(config), model_(model), region_(region), predictor_(config, model) {}
 
 std::optional<SealedDelta> DeltaMaker::Seal(const proto::Task::Seal& seal) {
+  if (seal.has_gain()) region_.CloseDecay(seal.gain());
   SealedDelta delta = region_.Seal({seal.delta().sequence(), CodecOf(seal, seal.dither())});
   if (!IsSound(delta, model_, rule_, config_)) return std::nullopt;
   predictor_.AddDelta(seal.delta().sequence(), seal.base(), delta.changes);
@@ -33,6 +34,7 @@ void DeltaMaker::Adopt(const proto::Task::Adopt& adopt,
   predictor_.Follow(step, rule, adopt.settled_sequence(), sketch);
   if (adopt.discard()) {
     // The delta will be refused, so no part of it may reach a later one.
+    region_.CloseDecay(std::nullopt);
     region_.Edit(TilesOf(*model_.layout()),
                  [](const Tile& /*tile*/, std::span<float> progress,
                     std::span<float> /*regional*/) { std::ranges::fill(progress, 0.0F); });

@@ -206,12 +206,16 @@ bool OpenDelta::AwaitsPeers(const SiteUpdate& update, std::span<const SiteUpdate
 }
 
 // The leader discounts a whole delta by its oldest work. So an update that would make the delta
-// older than S is discounted here, for the age that it is likely to reach. The leader learns that
+// older than S is discounted here, for the age that it is sure to reach. The leader learns that
 // age, and takes off the rest if the update turns out to be older.
 void OpenDelta::Age(Entry& entry, std::uint64_t version) const {
   const std::uint64_t base = entry.update.base_version;
-  const std::uint64_t age = AgeOf(base, open_ ? began_at_ : version) + lag_ +
-                            (IsLong(entry.update) ? missed_.AddedAge(base, version) : 0);
+  const std::uint64_t began_at = open_ ? began_at_ : version;
+  // Where the whole region is later than this, the leader's discount of the whole delta is right.
+  const std::uint64_t lag =
+      std::min(AgeOf(began_at, std::max(newest_, after_unjudged_)), max_staleness_ - 1);
+  const std::uint64_t age =
+      AgeOf(base, began_at) + lag + (IsLong(entry.update) ? missed_.AddedAge(base, version) : 0);
   // A region that is so far behind that no work of its can count trains on, without receipts.
   const bool is_lost = TooOld(version, newest_ + max_staleness_, max_staleness_);
   const std::uint64_t newest = is_lost ? version : std::max(version, newest_);
@@ -360,7 +364,8 @@ ClosedDelta OpenDelta::Close(std::uint64_t version) {
   }
   Write(HealthOf(sites), closed.tally);
   ++sequence_;
-  unjudged_.push_back(began_at_);
+  ++unjudged_;
+  after_unjudged_ = std::max({after_unjudged_, newest_, version}) + 1;
   return closed;
 }
 
@@ -373,10 +378,9 @@ void OpenDelta::AddRecord(const std::string& site, proto::Tally& tally) {
   *added.mutable_record() = limit.record();
 }
 
-void OpenDelta::Judged(std::uint64_t parent) {
-  HW_CHECK(!unjudged_.empty());
-  lag_ = std::min(AgeOf(unjudged_.front(), parent), max_staleness_ - 1);
-  unjudged_.pop_front();
+void OpenDelta::Judged(std::uint64_t newest) {
+  HW_CHECK(unjudged_ > 0);
+  after_unjudged_ = newest + --unjudged_;
 }
 
 bool OpenDelta::round_has_work() const {

@@ -2,7 +2,6 @@
 // tokens it holds. A pure state machine.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -67,8 +66,8 @@ class OpenDelta {
   void Forget(const Launch& launch);
   // Without a base, the delta holds no update.
   ClosedDelta Close(std::uint64_t version);
-  // The oldest closed delta was judged against this version.
-  void Judged(std::uint64_t parent);
+  // The oldest closed delta has its verdict, and the run is at this version with that.
+  void Judged(std::uint64_t newest);
 
   [[nodiscard]] bool round_has_work() const;
   // Whether it took work before Grant that the whole ledger would have had it refuse or limit.
@@ -143,9 +142,9 @@ class OpenDelta {
   std::uint32_t fp32_tensors_ = 0;        // As in its tally.
   std::map<std::string, Vitals> vitals_;  // Of its sites.
   LossCadence cadence_;
-  std::deque<std::uint64_t> unjudged_;  // The began_at_ of each.
-  // How many versions the last delta aged from its beginning until it was judged, below S.
-  std::uint64_t lag_ = 1;
+  std::uint64_t unjudged_ = 0;  // Closed deltas.
+  // The run is at least at this version once they are applied, since each needs one of its own.
+  std::uint64_t after_unjudged_ = 0;
 };
 
 }  // namespace headwater::regional

@@ -132,7 +132,7 @@ void Region::OnGranted(std::uint64_t incarnation) {
 
 void Region::OnJudged(const proto::Judgement& judgement, std::uint64_t parent) {
   mail_.book().Judged(parent);
-  model_.Judged(parent);
+  model_.Judged(parent + (judgement.applied() ? 1 : 0));
   subleases_.OnJudged(judgement.delta().sequence(), judgement.applied());
   mail_.OnJudged(judgement);
 }

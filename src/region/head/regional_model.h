@@ -67,7 +67,7 @@ class RegionalModel {
   // It is of another run, so what it did before the first adoption enters no books.
   void Disown(const Launch& launch) { strangers_.insert(launch); }
   ClosedDelta Close();
-  void Judged(std::uint64_t parent) { delta_.Judged(parent); }
+  void Judged(std::uint64_t newest) { delta_.Judged(newest); }
 
   // For an update that is never uploaded. It may come during a pass.
   UpdateOutcome Refuse(const SiteUpdate& update, std::string reason) {

@@ -40,6 +40,7 @@ class OrderRunner final : public RegionalStripe {
   }
   void Settle(std::uint64_t sequence, double kept) override { model_.Settle(sequence, kept); }
   void SetGain(float gain) override { model_.SetGain(gain); }
+  void CloseDecay(std::optional<float> gain) override { model_.CloseDecay(gain); }
 
  private:
   struct Rank {

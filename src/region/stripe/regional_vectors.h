@@ -42,6 +42,7 @@ class RegionalVectors {
   [[nodiscard]] std::vector<Digest> ShardDigests() const;
 
   [[nodiscard]] SharedVectors& shared() { return shared_; }
+  [[nodiscard]] const Range& range() const { return range_; }
 
  private:
   // Gets a run, scratch space of its length, and room for its codes.

@@ -1,7 +1,6 @@
 #include "region/stripe/stripe_model.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "base/convert.h"
@@ -27,6 +26,7 @@ void StripeModel::Prepare(const Layout& layout) {
 
 void StripeModel::Reset(const Layout& layout) {
   const std::scoped_lock lock(making_);
+  decay_.Reset(layout);
   if (std::exchange(prepared_for_, {}) == SpecOf(layout)) return;
   vectors_.emplace(layout, stripe_, stripes_, codec_, rule_);
 }
@@ -40,6 +40,7 @@ StripeModel::Done StripeModel::Run(const Work& work) {
   RegionalVectors& vectors = vectors_.value();
   vectors.shared().Follow(
       {pass.after_seal().sequence(), CodecOf(pass.after_seal(), pass.after_seal().dither())});
+  decay_.Follow(pass.after_seal().sequence());
   if (pass.kind() == Pass::RESUME) vectors.Resume(work.updates.at(0));
 
   Done done;
@@ -47,8 +48,9 @@ StripeModel::Done StripeModel::Run(const Work& work) {
   if (pass.kind() == Pass::GATHER) {
     vectors.Gather(work.updates);
   } else if (pass.kind() == Pass::FOLD) {
-    done.model = std::make_shared<EncodedModel>(
-        vectors.Fold(work.updates, pass.gathered_weight(), DecayOf(pass), pass.thin()));
+    const std::vector<float> reported(pass.decay().begin(), pass.decay().end());
+    done.model = std::make_shared<EncodedModel>(vectors.Fold(
+        work.updates, pass.gathered_weight(), decay_.Take(reported, gain_), pass.thin()));
   } else if (pass.kind() == Pass::COPY) {
     done.model = std::make_shared<EncodedModel>(
         vectors.EncodePublished(pass.portion(), std::max(1U, pass.portions())));
@@ -62,26 +64,22 @@ StripeModel::Done StripeModel::Run(const Work& work) {
 }
 
 SealedDelta StripeModel::Seal(const SealOrder& order) {
-  sealed_ = order.sequence;
+  decay_.Follow(order.sequence);
   return vectors_.value().shared().Seal(order);
 }
 
-// The global tier will multiply the delta by the gain in the end. An outage, whose gain is 1, shows
-// only once the delta is long, so the next round then takes what the earlier ones left to the gain.
-std::vector<float> StripeModel::DecayOf(const proto::RegionPass& pass) {
-  const std::uint64_t sealed = std::max(sealed_.load(), pass.after_seal().sequence());
-  if (std::exchange(left_after_, sealed) != sealed) left_to_gain_.clear();
-  std::vector<float> decay(pass.decay().begin(), pass.decay().end());
-  decay.resize(std::max(decay.size(), left_to_gain_.size()));
-  left_to_gain_.resize(decay.size());
-  const float gain = gain_;
-  for (std::size_t tensor = 0; tensor < decay.size(); ++tensor) {
-    float& share = decay[tensor];
-    left_to_gain_[tensor] += share - share / gain;
-    share /= gain;
-    if (gain == 1) share -= (1 - share) * std::expm1(-std::exchange(left_to_gain_[tensor], 0));
-  }
-  return decay;
+void StripeModel::CloseDecay(std::optional<float> gain) {
+  const auto corrections =
+      gain ? decay_.CorrectionsFor(*gain) : std::vector<DecayBook::Correction>();
+  decay_.Clear();
+  if (corrections.empty()) return;
+  SharedVectors& shared = vectors_.value().shared();
+  const std::uint64_t first = vectors_.value().range().first;
+  shared.Edit(shared.tiles(),
+              [&](const Tile& tile, std::span<float> progress, std::span<float> regional) {
+                if (!shared.layout().holds_buffers(tile.shard))
+                  Correct(corrections, first + tile.values.first, progress, regional);
+              });
 }
 
 FirstWeights StripeModel::FirstWeightsOf(const Work& work) const {

@@ -10,6 +10,7 @@
 #include "config/config.h"
 #include "proto/region_link.pb.h"
 #include "region/regional_tier.h"
+#include "region/stripe/decay_book.h"
 #include "region/stripe/regional_vectors.h"
 
 namespace headwater::regional {
@@ -36,6 +37,7 @@ class StripeModel {
   void Reset(const Layout& layout);
   void SetGain(float gain) { gain_ = gain; }
   // These require vectors, unless the work brings a layout or is NOTHING.
+  void CloseDecay(std::optional<float> gain);
   SealedDelta Seal(const SealOrder& order);
   void Settle(std::uint64_t sequence, double kept) {
     vectors_.value().shared().Settle(sequence, kept);
@@ -49,7 +51,6 @@ class StripeModel {
   Done Run(const Work& work);
 
  private:
-  std::vector<float> DecayOf(const proto::RegionPass& pass);
   [[nodiscard]] FirstWeights FirstWeightsOf(const Work& work) const;
 
   StripeId stripe_;
@@ -57,10 +58,8 @@ class StripeModel {
   Codec codec_;
   std::optional<PanelRule> rule_;
   std::atomic<float> gain_ = 1;
-  std::atomic<std::uint64_t> sealed_ = 0;  // The last delta's sequence.
-  std::vector<float> left_to_gain_;        // Of each tensor's decay,
-  std::uint64_t left_after_ = 0;           // since this delta was sealed.
-  std::mutex making_;                      // Prepare may run beside the other thread's Reset.
+  DecayBook decay_;
+  std::mutex making_;  // Prepare may run beside the other thread's Reset.
   std::optional<RegionalVectors> vectors_;
   std::string prepared_for_;  // A ModelSpec. Empty once the vectors may have been used.
 };
