@@ -1,13 +1,19 @@
-# A thin region loses its work if most of the model is idle (open)
+# A thin region lost its work if most of the model was idle
 
 **Found by** an independent test of the hubs.
 
-**How it shows.** Three quarters of the shared values are random and never move, as with layers that are unfrozen later. One region has a sixth of the others' budget, and nothing fails.
+**How it showed.** Three quarters of the shared values are random and never move, as with layers that are unfrozen later. One region has a sixth of the others' budget, and nothing fails.
 From 30 s to about 160 s, or 190 versions, all its work was `refused_stale`. After another hub's restart, its work was refused again. With zeros in place of the idle values, all 267 updates were applied.
 
 **Cause,** by reading. `SketchCoder::Next` starts a sketch from zeros, and `Sketch::IsClose` wants idle values within about 1e-4 of their size. That takes over 13 bits for each, though they cost a step nothing,
 and the hub has them exactly on its disk. A shard starts from zeros again when its source stops owning shards.
 
-**Left to try.** Start a shard from a version that both ends hold, or skip shards with equal digests.
+**Fix.** The hub offers the digests of its own version's pieces, about 64 for each shard. The source starts the shard from the pieces that it has too, and the hub checks those digests again as it copies them.
+If a source starts a shard unasked, as after its restart, the hub drops that frame and offers its pieces again.
 
-**Test.** `Sketches.KnownBugValuesThatNeverMoveNeedNoRefining` is expected to fail.
+**Turned down.** Starting from a version that both hold needs the source to rebuild it. Skipping whole shards misses idle tensors that share a shard with a trained one.
+Letting the source pick the values with no momentum goes wrong under plain averaging and after a drain, where none has any.
+
+**Tests.** `SketchCoder.ValuesThatNeverMoveNeedNoRefining`, and the drawn `SketchTest.ValuesThatNeverMovedAreExactWhateverItsSourceForgets`.
+
+**Cost.** A pass over the model when a sketch begins, and up to a sixteenth of a bit for each value in its first request.

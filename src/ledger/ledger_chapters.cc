@@ -90,6 +90,7 @@ Status Ledger::Fill(std::uint64_t chapter, std::span<const std::string> entries,
     return Error{ErrorCode::kInvalid, "a chapter of the ledger fails its digest"};
   HW_TRY(shelf.SaveChapter(chapter, entries));
   lacked_.erase(chapter);
+  std::erase_if(unreadable_, [&](LedgerIndex index) { return ChapterOf(index) == chapter; });
   return {};
 }
 

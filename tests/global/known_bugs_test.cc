@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "config/config_change.h"
-#include "global/leader/cut_policy.h"
 #include "global/leader/hub_roster.h"
 #include "global/scripted_cluster.h"
 #include "main/known_bug.h"
@@ -36,29 +35,6 @@ TEST(StaleFiles, KnownBugAHubThatMissedAReplacementTakesTheNewVoterFromTheFile) 
   ASSERT_EQ(ChangeConfig(running, wanted, 2).config.regions.size(), 4);
   wanted.regions[0].removed = true;
   KnownBug([&] { EXPECT_EQ(ChangeConfig(running, wanted, 2).config.regions.size(), 4); });
-}
-
-TEST(Owners, KnownBugEachReachesAMajorityOfTheVoters) {
-  ClusterConfig config;
-  RunFacts run{.shards = 256, .values = 10'000'000, .next_version = 100};
-  for (RegionId region = 0; region < 7; ++region) {
-    const bool votes = region < 3;
-    config.regions.push_back({.replica = votes});
-    run.hubs.push_back({.live = true,
-                        .process = 1,
-                        .uptime_s = 1000,
-                        .votes = votes,
-                        .current = true,
-                        .applied_version = 99,
-                        .bytes_per_s = 866e3,
-                        .no_route = votes ? 0b1111000U : 0b0000111U});
-  }
-  CutPolicy policy(config, {}, Instant(1h));
-  policy.Review(run, Instant(1h));
-  policy.OnHeldUp(0, Instant(1h));
-  policy.Review(run, Instant(1h + 5min));
-  ASSERT_FALSE(policy.terms().owners.empty());
-  KnownBug([&] { EXPECT_THAT(policy.terms().owners, testing::Each(testing::AnyOf(0, 1, 2))); });
 }
 
 TEST(OtherHistories, KnownBugAHubStopsThoughItsOwnVotersWereReplaced) {

@@ -83,6 +83,42 @@ TEST_F(SketchCoderTest, UnderPlainAveragingThePaceIsThatOfTheLastStep) {
   }
 }
 
+// The peer has had these values since version 0.
+TEST(SketchCoder, ValuesThatNeverMoveNeedNoRefining) {
+  const auto layout = std::make_shared<const Layout>(*Layout::Of({{.name = "w", .shape = {1024}}}));
+  GlobalModel model;
+  ASSERT_TRUE(model.Load(layout, 0, FirstPayload(*layout, Gaussian(1024, 0))).ok());
+  SketchCoder coder;
+  const proto::SketchFrame frame =
+      coder.Next(model, {}, 0, 0, 1.2, DigestsOfPieces(model, 0)).header;
+  const auto allowed = static_cast<float>(ClusterConfig().max_staleness + 1);
+  EXPECT_LE(frame.error(), allowed * frame.pace());
+}
+
+TEST(SketchCoder, ABufferIsExact) {
+  const auto layout = std::make_shared<const Layout>(*Layout::Of(
+      {{.name = "w", .shape = {100}}, {.name = "state", .shape = {1}, .buffer = true}}));
+  const std::uint32_t shard = layout->shards() - 1;
+  SketchCoder coder;
+  Floats sketch(layout->shard(shard).count, 0);
+  std::uint64_t held = 0;
+  const auto follow = [&](float value) {
+    GlobalModel model;
+    EXPECT_TRUE(model.Load(layout, 0, FirstPayload(*layout, Floats(layout->values(), value))).ok());
+    const SketchCoder::Frame& frame = coder.Next(model, {}, shard, held, 1.2);
+    if (frame.header.after() == 0) std::ranges::fill(sketch, 0.0F);
+    AddDecoded(*frame.body, 1, sketch);
+    held = frame.header.name();
+    return sketch[0];
+  };
+  ASSERT_EQ(follow(1e9F), 1e9F);
+  for (const float value : {3.0F, 3.0F, 1e9F, 3.0F}) {
+    const std::uint64_t before = held;
+    EXPECT_EQ(follow(value), value);
+    EXPECT_NE(held, before);
+  }
+}
+
 TEST(SketchCoder, ALargeBufferAllowsNoError) {
   const auto layout = std::make_shared<const Layout>(*Layout::Of(
       {{.name = "w", .shape = {100}}, {.name = "count", .shape = {1}, .buffer = true}}));

@@ -3,8 +3,12 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "base/convert.h"
+#include "global/stripe/sketch_source.h"
 #include "numeric/codec.h"
+#include "numeric/samples.h"
 
 namespace headwater {
 namespace {
@@ -68,7 +72,8 @@ class SketchTest : public testing::Test, Wan, Jobs {
   StepBook book_{0, 1};
   spdlog::logger log_{"test"};
   StripeContext context_{config_, 0, book_, *this, *this, log_, [this] { return now_; }, [] {}};
-  Sketch sketch_{context_};
+  GlobalModel own_;
+  Sketch sketch_{context_, own_};
   proto::Agenda agenda_;
   proto::WantSketch want_;
   Codec codec_ = kLossless;
@@ -94,6 +99,46 @@ TEST_F(SketchTest, OneThatNeverComesCloseTakesTheLinkOnlyAtFirst) {
   Run(10s, 100);
   EXPECT_LT(Run(100s, 100), 0.3);
   EXPECT_FALSE(sketch_.needs_the_link());
+}
+
+// Requests and frames are lost, and sources forget. The first 2,048 values move.
+TEST_F(SketchTest, ValuesThatNeverMovedAreExactWhateverItsSourceForgets) {
+  constexpr std::size_t kMoving = 2048;
+  const std::shared_ptr<const Layout> layout = book_.layout();
+  std::vector<float> weights = Gaussian(layout->values(), 0);
+  GlobalModel source;
+  for (GlobalModel* each : {&own_, &source})
+    ASSERT_TRUE(each->Load(layout, 0, FirstPayload(*layout, weights)).ok());
+  proto::OuterRule rule;
+  rule.set_rate(1);
+  rule.set_momentum(0.5F);
+  std::vector<SketchCoder> coders(layout->shards());
+  std::mt19937 random(1);
+  std::set<std::uint64_t> sketched;
+  for (int version = 1; version <= 200; ++version) {
+    std::vector<float> change = Gaussian(kMoving, version);
+    change.resize(layout->values());
+    Shards step;
+    for (std::uint32_t shard = 0; shard < layout->shards(); ++shard)
+      step.push_back(MakeBlob(Encode(kLossless, layout->shard(shard).Of(change))));
+    ASSERT_TRUE(source.Apply(step, rule));
+    if (random() % 20 == 0) coders.assign(coders.size(), {});
+    now_ += 4s;
+    sketch_.Advance(agenda_);
+    proto::WantSketch want = std::exchange(want_, {});
+    for (int index = 0; index < want.shards_size(); ++index) {
+      const std::uint32_t shard = want.shards(index);
+      const auto& offered = (*want.mutable_own())[shard].digests();
+      const SketchCoder::Frame& frame = coders[shard].Next(
+          source, rule, shard, want.held(index), want.bits(), {offered.begin(), offered.end()});
+      if (random() % 20 != 0) sketch_.OnFrame(1, frame.header, shard, frame.body);
+    }
+    if (!sketch_.newest()) continue;
+    sketched.insert(sketch_.newest().value().version);
+    const std::span<const float> values = *sketch_.newest().value().values;
+    ASSERT_TRUE(std::ranges::equal(values.subspan(kMoving), std::span(weights).subspan(kMoving)));
+  }
+  EXPECT_GT(sketched.size(), 50);
 }
 
 TEST_F(SketchTest, ShardsWithLargeStepsHideNoOthersError) {

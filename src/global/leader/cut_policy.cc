@@ -56,17 +56,22 @@ double Typical(const RunFacts& run, double HubFacts::*measure) {
   return LowerMedian(std::move(values));
 }
 
-// For each live hub, how many others it can't both send to and hear from.
+// For each live hub, how many others it can't both send to and hear from. One whose slices could
+// reach no majority of the voters counts as missing all.
 std::vector<int> MissingRoutes(const RunFacts& run) {
+  const auto voters = std::ranges::count(run.hubs, true, &HubFacts::votes);
   std::vector<int> missing(run.hubs.size());
   for (RegionId one = 0; one < run.hubs.size(); ++one) {
-    for (RegionId other = 0; other < one; ++other) {
+    std::ptrdiff_t reached_voters = 0;
+    for (RegionId other = 0; other < run.hubs.size(); ++other) {
       const HubFacts& a = run.hubs[one];
       const HubFacts& b = run.hubs[other];
-      if (!a.live || !b.live || !(a.no_route[other] || b.no_route[one])) continue;
-      ++missing[one];
-      ++missing[other];
+      if (!a.live || !b.live) continue;
+      const bool is_missing = one != other && (a.no_route[other] || b.no_route[one]);
+      missing[one] += is_missing ? 1 : 0;
+      reached_voters += b.votes && !is_missing ? 1 : 0;
     }
+    if (2 * reached_voters <= voters) missing[one] += static_cast<int>(run.hubs.size());
   }
   return missing;
 }

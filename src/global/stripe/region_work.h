@@ -42,7 +42,7 @@ class RegionWork {
   DeltaMaker maker_;                    // Only for jobs on Queue::kModel.
   std::optional<SwatchCutter> cutter_;  // The same. From the first adoption on.
   Scatter scatter_;
-  Sketch sketch_{context_};
+  Sketch sketch_{context_, applier_.model()};
 
   proto::Agenda agenda_;
   std::optional<proto::TaskResult> result_;

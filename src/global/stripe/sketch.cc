@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/median.h"
+#include "base/parallel.h"
 #include "global/leader/beat.h"
 #include "numeric/codec.h"
 
@@ -29,6 +30,11 @@ constexpr int kMostUrgentRefinements = 8;
 constexpr double kMostOverAllowed = 4;
 constexpr double kLeastOfTypical = 1e-6;
 
+// A source that starts a shard unasked hasn't seen the pieces. It gets them with the next request.
+bool Answers(const proto::SketchFrame& frame, const PieceDigests& offered) {
+  return frame.kept_size() == std::ssize(offered);
+}
+
 }  // namespace
 
 void Sketch::OnFrame(RegionId from, const proto::SketchFrame& frame, std::uint32_t shard,
@@ -40,7 +46,7 @@ void Sketch::OnFrame(RegionId from, const proto::SketchFrame& frame, std::uint32
       (frame.after() != held && frame.after() != 0)) {
     return;
   }
-  own.stage = Stage::kDecoding;
+  own.stage = Stage::kInJob;
   heard_at_ = context_.now();
   if (!urgent()) {
     const LinkState link = context_.wan.link();
@@ -49,17 +55,23 @@ void Sketch::OnFrame(RegionId from, const proto::SketchFrame& frame, std::uint32
   }
   context_.jobs.Run(
       Queue::kModel,
-      [values = values_, layout = context_.book.layout(), shard, anew = frame.after() == 0,
-       bytes = std::move(bytes)] {
+      [values = values_, layout = context_.book.layout(), &model = model_, shard, frame,
+       offered = own.offered, bytes = std::move(bytes)] {
         values->resize(layout->values());
         const std::span<float> part = layout->shard(shard).Of(*values);
-        if (anew) std::ranges::fill(part, 0.0F);
+        if (frame.after() == 0 &&
+            !(Answers(frame, offered) && StartShard(model, shard, offered, frame, part))) {
+          return false;
+        }
         return AddIfValid(*bytes, 1, part);
       },
       [this, values = values_, shard, frame](bool valid) {
         if (values != values_) return;
-        shards_[shard].stage = Stage::kIdle;
-        shards_[shard].held = valid ? std::optional(frame) : std::nullopt;
+        Shard& done = shards_[shard];
+        done.stage = Stage::kIdle;
+        done.held = valid ? std::optional(frame) : std::nullopt;
+        if (Answers(frame, done.offered) && !(valid && std::ranges::count(frame.kept(), true) > 0))
+          done.offered.clear();
         context_.wake();
       });
 }
@@ -81,10 +93,7 @@ void Sketch::Advance(const proto::Agenda& agenda) {
   }
   if (!wanted) return;
   left_behind_ = agenda.left_behind();
-  if (!values_) {
-    values_ = std::make_shared<Floats>();
-    shards_.assign(context_.book.layout()->shards(), {});
-  }
+  if (!values_) Begin();
   if (std::ranges::all_of(shards_, [](const Shard& each) { return each.stage == Stage::kIdle; })) {
     BeginPass(agenda.sketch_bits());
   }
@@ -98,7 +107,25 @@ void Sketch::Advance(const proto::Agenda& agenda) {
   }
 }
 
-// On a thin link a pass takes minutes, and a source that forgot would start again from zeros.
+void Sketch::Begin() {
+  values_ = std::make_shared<Floats>();
+  shards_.assign(context_.book.layout()->shards(), {.stage = Stage::kInJob});
+  context_.jobs.Run(
+      Queue::kModel,
+      [&model = model_, count = shards_.size()] {
+        std::vector<Shard> shards(count);
+        ParallelFor(ThreadsForPass(model.weights().size()), count, [&](std::uint32_t shard) {
+          shards[shard].offered = DigestsOfPieces(model, shard);
+        });
+        return shards;
+      },
+      [this, values = values_](std::vector<Shard> shards) {
+        if (values == values_) shards_ = std::move(shards);
+        context_.wake();
+      });
+}
+
+// On a thin link a pass takes minutes, and a source that forgot would start again.
 void Sketch::RemindSources() {
   remind_at_ = context_.now() + kSketchKeptFor / 4;
   std::set<RegionId> sources;
@@ -160,7 +187,7 @@ void Sketch::BeginPass(double bits) {
       });
 }
 
-// A new source starts from zeros, so a shard stays with its own for as long as that owns any.
+// A new source starts again, so a shard stays with its own for as long as that owns any.
 void Sketch::Ask(const proto::Agenda& agenda) {
   asked_at_ = context_.now();
   std::map<RegionId, proto::HubMessage> requests;
@@ -174,6 +201,10 @@ void Sketch::Ask(const proto::Agenda& agenda) {
     want.MergeFrom(pass_);
     want.add_shards(index);
     want.add_held(shard.held ? shard.held->name() : 0);
+    if (!shard.held && !shard.offered.empty()) {
+      (*want.mutable_own())[index].mutable_digests()->Add(shard.offered.begin(),
+                                                          shard.offered.end());
+    }
   }
   for (const auto& [source, request] : requests) Tell(source, request);
 }

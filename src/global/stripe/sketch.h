@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/floats.h"
+#include "global/stripe/sketch_pieces.h"
 #include "global/stripe/stripe_context.h"
 
 namespace headwater {
@@ -26,7 +27,9 @@ struct Sketched {
 
 class Sketch {
  public:
-  explicit Sketch(const StripeContext& context) : context_(context) {}
+  // `model` is the hub's own, and only for jobs on Queue::kModel.
+  Sketch(const StripeContext& context, const GlobalModel& model)
+      : context_(context), model_(model) {}
 
   void OnFrame(RegionId from, const proto::SketchFrame& frame, std::uint32_t shard, Blob bytes);
   // Asks for frames while the agenda has `sketch_bits`.
@@ -39,12 +42,15 @@ class Sketch {
   [[nodiscard]] bool needs_the_link() const;
 
  private:
-  enum class Stage { kIdle, kAsked, kDecoding };
+  enum class Stage { kIdle, kAsked, kInJob };
   struct Shard {
     Stage stage = Stage::kIdle;
     std::optional<RegionId> source;
     std::optional<proto::SketchFrame> held;
+    PieceDigests offered;  // Empty once a source has kept none of them.
   };
+
+  void Begin();
 
   // The square of the error that is allowed, and what the square of its error is beyond that.
   [[nodiscard]] double Allowed(const proto::SketchFrame& frame) const;
@@ -58,6 +64,7 @@ class Sketch {
   void Tell(RegionId source, const proto::HubMessage& message) const;
 
   const StripeContext& context_;
+  const GlobalModel& model_;
   std::vector<Shard> shards_;
   std::shared_ptr<Floats> values_;  // Only for jobs on Queue::kModel.
   std::optional<Sketched> newest_;

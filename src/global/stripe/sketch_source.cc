@@ -73,21 +73,41 @@ void LeaveOut(const std::vector<Part>& parts, std::uint64_t first, std::span<flo
   }
 }
 
+// A buffer may be a part of an integer, which no rounding may change.
+bool GapIsExact(std::span<const float> sent, std::span<const float> values) {
+  return std::ranges::equal(sent, values,
+                            [](float from, float to) { return from + (to - from) == to; });
+}
+
 }  // namespace
 
+void SketchCoder::Start(const GlobalModel& model, std::uint32_t shard,
+                        const PieceDigests& offered) {
+  const PieceDigests own = offered.empty() ? offered : DigestsOfPieces(model, shard);
+  for (std::size_t index = 0; own.size() == offered.size() && index < own.size(); ++index) {
+    last_.header.add_kept(own[index] == offered[index]);
+  }
+  sent_.resize(model.layout()->shard(shard).count);
+  if (StartShard(model, shard, offered, last_.header, sent_)) return;
+  std::ranges::fill(*last_.header.mutable_kept(), false);
+  std::ranges::fill(sent_, 0.0F);
+}
+
 const SketchCoder::Frame& SketchCoder::Next(const GlobalModel& model, const proto::OuterRule& rule,
-                                            std::uint32_t shard, std::uint64_t held, double bits) {
-  if (last_.body && held == last_.header.after()) return last_;
+                                            std::uint32_t shard, std::uint64_t held, double bits,
+                                            const PieceDigests& offered) {
+  const bool is_same_offer = std::exchange(offered_, offered) == offered;
+  if (last_.body && held == last_.header.after() && is_same_offer) return last_;
   const Layout& layout = *model.layout();
   const Range range = layout.shard(shard);
-  if (!last_.body || held != last_.header.name()) {
-    held = 0;
-    sent_.assign(range.count, 0);
-  }
+  const std::span<const float> weights = range.Of(model.weights());
+  const bool goes_on = last_.body && held == last_.header.name() &&
+                       (!layout.holds_buffers(shard) || GapIsExact(sent_, weights));
+  last_.header.clear_kept();
+  if (!goes_on) Start(model, shard, offered);
 
   // A dither would add more noise than a frame of few bits takes away.
   const Codec codec = WanCodec(layout, shard, {bits});
-  const std::span<const float> weights = range.Of(model.weights());
   const std::span<const float> momentum = range.Of(model.momentum());
   std::vector<Bytes> coded;
   // Buffers are exact, and their size must excuse no other shard's error.
@@ -109,8 +129,10 @@ const SketchCoder::Frame& SketchCoder::Next(const GlobalModel& model, const prot
   }
 
   last_.body = MakeBlob(JoinTiles(coded));
-  const Digest digest = DigestOfParts(std::vector{Digest{0, held}, DigestOf(*last_.body)});
-  last_.header.set_after(held);
+  const std::span kept(last_.header.kept().data(), last_.header.kept().size());
+  const Digest digest = DigestOfParts(
+      std::vector{Digest{0, held}, DigestOf(std::as_bytes(kept)), DigestOf(*last_.body)});
+  last_.header.set_after(goes_on ? held : 0);
   last_.header.set_name(digest.low | 1U);
   last_.header.set_version(model.version().value().number);
   const double error = std::sqrt(squares);
@@ -157,8 +179,12 @@ void SketchSource::Answer(RegionId to, Peer& peer, const proto::OuterRule& rule)
         std::vector<Parcel> parcels(model.version() ? want.shards_size() : 0);
         ParallelFor(ThreadsForPass(model.weights().size()), parcels.size(), [&](std::size_t index) {
           const std::uint32_t shard = want.shards(static_cast<int>(index));
+          PieceDigests offered;
+          if (const auto own = want.own().find(shard); own != want.own().end()) {
+            offered.assign(own->second.digests().begin(), own->second.digests().end());
+          }
           const SketchCoder::Frame& frame = (*coders)[shard].Next(
-              model, rule, shard, want.held(static_cast<int>(index)), want.bits());
+              model, rule, shard, want.held(static_cast<int>(index)), want.bits(), offered);
           proto::ParcelHeader header;
           *header.mutable_sketch() = frame.header;
           header.set_shard(shard);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "global/stripe/global_model.h"
+#include "global/stripe/sketch_pieces.h"
 #include "global/stripe/stripe_context.h"
 
 namespace headwater {
@@ -18,12 +19,15 @@ class SketchCoder {
   };
 
   // The frame that follows the one named `held`. If that one isn't known, the shard starts again
-  // from zeros. `rule` made the model's version.
+  // from the `offered` pieces that the model has too. `rule` made the model's version.
   const Frame& Next(const GlobalModel& model, const proto::OuterRule& rule, std::uint32_t shard,
-                    std::uint64_t held, double bits);
+                    std::uint64_t held, double bits, const PieceDigests& offered = {});
 
  private:
+  void Start(const GlobalModel& model, std::uint32_t shard, const PieceDigests& offered);
+
   Floats sent_;
+  PieceDigests offered_;  // For the last frame.
   Frame last_;
 };
 

@@ -19,7 +19,14 @@ Range ShardsOfRead(const Layout& layout, std::uint32_t first) {
   return {first, std::clamp<std::uint64_t>(most, 1, layout.shards() - first)};
 }
 
-Error Gone(std::uint64_t version) {
+Error Lacking(const Chain& chain, std::uint64_t version) {
+  const auto may_be_its = [version](const WantedPayload& each) {
+    return each.id.version <= version;
+  };
+  if (std::ranges::any_of(chain.Repairs(), may_be_its)) {
+    return {ErrorCode::kUnavailable,
+            fmt::format("this hub lacks version {} until it has repaired its disk", version)};
+  }
   return {ErrorCode::kNotFound, fmt::format("this hub doesn't hold version {}", version)};
 }
 
@@ -59,7 +66,7 @@ Result<std::shared_ptr<const VersionSource::Recipe>> VersionSource::Hold(std::ui
   if (auto held = FindHeld(version)) return held;
   auto recipe = Open(version);
   HW_TRY(recipe);
-  if (!(*recipe)->base) return Gone(version);
+  if (!(*recipe)->base) return Lacking(chain_, version);
   std::erase_if(held_, [](const auto& each) { return each.second.expired(); });
   if (held_.size() >= kMaxHeld) {
     return Error{
@@ -114,7 +121,7 @@ void VersionSource::Read(const std::shared_ptr<const Recipe>& recipe, std::uint3
       },
       [this, recipe, shards, vectors, done = std::move(done)](Shards copies) {
         if (!copies.empty()) return done(std::move(copies));
-        if (!recipe->base) return done(Gone(recipe->version));
+        if (!recipe->base) return done(Lacking(chain_, recipe->version));
         Replay(recipe, shards, vectors, done);
       });
 }
@@ -136,6 +143,11 @@ void VersionSource::Replay(const std::shared_ptr<const Recipe>& recipe, Range sh
       [this, reading, done = std::move(done)](Result<Shards> made) {
         if (!made.ok() && made.error().code == ErrorCode::kCorrupt) {
           archive_.Recheck(*reading);
+        }
+        // A recipe's payloads are kept, so the shard was dropped as damaged.
+        if (!made.ok() && made.error().code == ErrorCode::kNotFound &&
+            archive_.Find(*reading) != nullptr) {
+          made = Error{ErrorCode::kUnavailable, made.error().message};
         }
         done(std::move(made));
       });
