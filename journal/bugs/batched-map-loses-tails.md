@@ -8,6 +8,9 @@
 
 **Fix.** The callback leaves such a stream to the Trainer, and warns. It sees `drop_last_batch` in the stream's parts. For any other batched map, it counts the rows of eight files together and apart.
 
+**What that broke.** An independent test of upgrades resumed a job whose packed stream 0.3.0 had handed out. The callback now left it to the Trainer, and 36 of its next 90 files were done already.
+Such a set now stays handed out. The site can learn that only by opening the set, so a stream that is left to the Trainer shows in `headwater data` as a set with nothing done.
+
 **Test.** `shuffled_streams.py`.
 
 **Not built.** To carry each file's last batch into the next file would keep the stream shared. But it needs the state of each map, from a worker's process.

@@ -9,6 +9,8 @@ With the mask before the block at every step, none was zero, in 0.3.0 too.
 
 **Fix.** The site remembers where it hid the last step, and hides it again unless the block has moved that value away from zero. Hiding all such values would drop an edit that revives a weight. The block's look notes masks too. Both cases now export exact zeros, and so does a block that clips or shrinks the masked tensor.
 
+Another independent test put the mask itself in the block, and no masked weight was zero in the export. The block's end now notes masks too, as `test_a_mask_in_an_editing_block_lets_no_step_through` shows.
+
 **What is left.** If the last block scales the masked tensor up, and the mask comes after the block, the masked values keep one step. Their change looks like that of a revived weight.
 
 **Test.** `test_a_last_edit_lets_no_step_through_a_mask`, whose growing case is expected to fail, and `test_a_mask_is_seen_though_an_edit_always_follows_it`.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/digest.h"
 #include "base/try.h"
 #include "store/expected_files.h"
 #include "store/records.h"
@@ -30,9 +31,7 @@ struct ClaimRecord {
 
 std::string StripeFolderName(StripeId stripe) { return fmt::format("stripe-{}", stripe); }
 
-Path CopyIn(const Path& data_dir, StripeId stripe) {
-  return data_dir / fmt::format("copy-{}", stripe);
-}
+std::string OtherRunPrefix(StripeId stripe) { return fmt::format("other-run-{}-", stripe); }
 
 std::unique_ptr<DiskPayloads> PayloadsToRead(const Path& folder) {
   return std::make_unique<DiskPayloads>(FileSystem::Real(), folder / kPayloadFolder, Digest(),
@@ -73,6 +72,23 @@ Result<std::string> ClaimDamage(FileSystem& files, const Path& data_dir) {
 }
 
 }  // namespace
+
+Path CopyIn(const Path& data_dir, StripeId stripe) {
+  return data_dir / fmt::format("copy-{}", stripe);
+}
+
+Path OtherRunIn(const Path& data_dir, StripeId stripe) {
+  return data_dir / fmt::format("{}{:016x}", OtherRunPrefix(stripe), RandomNonce());
+}
+
+std::optional<StripeId> StripeOfCopy(const Path& folder) {
+  const Path name = (folder / "").parent_path().filename();
+  for (StripeId stripe = 0; stripe < kMaxStripes; ++stripe) {
+    if (name == CopyIn({}, stripe) || name.string().starts_with(OtherRunPrefix(stripe)))
+      return stripe;
+  }
+  return std::nullopt;
+}
 
 Result<std::vector<FoundStore>> InspectMachine(const Path& data_dir, FileSystem& files) {
   const auto record = ReadClaim(files, data_dir);

@@ -28,6 +28,12 @@ struct FoundStore {
 Result<std::vector<FoundStore>> InspectMachine(const Path& data_dir,
                                                FileSystem& files = FileSystem::Real());
 
+Path CopyIn(const Path& data_dir, StripeId stripe);
+// A new name for a copy that is of another history.
+Path OtherRunIn(const Path& data_dir, StripeId stripe);
+// The stripe, if the folder has either kind of name.
+std::optional<StripeId> StripeOfCopy(const Path& folder);
+
 // Whether any store or copy has a ledger's entry or a trained version. First weights don't count,
 // as a site may offer them before the run begins. It takes no lock, and writes nothing.
 Result<bool> HoldsRun(const Path& data_dir);

@@ -64,6 +64,20 @@ Status GoPastGaps(FileSystem& files, const Path& folder, JournalScan& scan) {
   return {};
 }
 
+Result<StoppedDisk> DiskOf(FileSystem& files, const Path& data_dir, std::unique_ptr<File> lock,
+                           JournalScan scan) {
+  auto payloads = std::make_unique<DiskPayloads>(
+      files, data_dir / kPayloadFolder, scan.owner.value().Mark(), DiskPayloads::Access::kReadOnly);
+  HW_TRY(payloads->Load(/*only_marked=*/false));
+  HW_TRY(GoPastGaps(files, data_dir, scan));
+  StoppedDisk disk{.lock = std::move(lock), .owner = scan.owner.value(), .damage = scan.damage};
+  disk.damage.insert(disk.damage.end(), payloads->damage().begin(), payloads->damage().end());
+  disk.payloads = std::move(payloads);
+  const DiskTrust trust = TrustOf(scan.head, std::nullopt);
+  disk.contents = ContentsOf(std::move(scan), trust);
+  return disk;
+}
+
 }  // namespace
 
 Store::Store(FileSystem& files, std::unique_ptr<File> lock, const Path& data_dir,
@@ -128,16 +142,23 @@ Result<StoppedDisk> Store::Inspect(const Path& data_dir, FileSystem& files) {
                              "DIR/data/REGION",
                              data_dir.string(), kLedgerFile)};
   }
-  auto payloads = std::make_unique<DiskPayloads>(
-      files, data_dir / kPayloadFolder, scan.owner->Mark(), DiskPayloads::Access::kReadOnly);
-  HW_TRY(payloads->Load(/*only_marked=*/false));
-  HW_TRY(GoPastGaps(files, data_dir, scan));
-  StoppedDisk disk{.lock = *std::move(lock), .owner = *scan.owner, .damage = scan.damage};
-  disk.damage.insert(disk.damage.end(), payloads->damage().begin(), payloads->damage().end());
-  disk.payloads = std::move(payloads);
-  const DiskTrust trust = TrustOf(scan.head, std::nullopt);
-  disk.contents = ContentsOf(std::move(scan), trust);
-  return disk;
+  return DiskOf(files, data_dir, *std::move(lock), std::move(scan));
+}
+
+Result<StoppedDisk> Store::InspectCopy(const Path& folder, const std::optional<DiskOwner>& owner) {
+  FileSystem& files = FileSystem::Real();
+  auto lock = files.Lock(folder, /*shared=*/true);
+  HW_TRY(lock);
+  auto ledger = ScanLedger(files, folder, ScanFrom::kSnapshot);
+  HW_TRY(ledger);
+  HW_TRY(ledger->unread);
+  JournalScan scan{.owner = ledger->owner ? ledger->owner : owner, .ledger = *std::move(ledger)};
+  if (!scan.owner) {
+    return Error{
+        ErrorCode::kInvalid,
+        fmt::format("{} has no ledger; name a disk or a copy of stripe 0 too", folder.string())};
+  }
+  return DiskOf(files, folder, *std::move(lock), std::move(scan));
 }
 
 }  // namespace headwater

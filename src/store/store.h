@@ -37,6 +37,8 @@ class Store {
 
   // Writes nothing.
   static Result<StoppedDisk> Inspect(const Path& data_dir, FileSystem& files = FileSystem::Real());
+  // The same for a copy of a stripe. Only one of stripe 0 names its own owner.
+  static Result<StoppedDisk> InspectCopy(const Path& folder, const std::optional<DiskOwner>& owner);
 
   DiskJournal& journal() { return journal_; }
   PayloadStore& payloads() { return payloads_; }

@@ -2,11 +2,14 @@
 
 import shutil
 import signal
+from functools import partial
 
+import numpy as np
 import pytest
 from command import eventually, objects, output, preloading
 from hubs import SufferingHub
 from known_bug import known_bug
+from safetensors.numpy import load_file
 
 
 @pytest.fixture
@@ -27,17 +30,17 @@ def payloads(folder):
     return {file.name for file in folder.glob("payloads/*.sealed")}
 
 
+def is_level(cluster, stripe, keeper):
+    files = (cluster.disk(stripe) / "payloads").glob("*.sealed")
+    newest = max(files, key=lambda file: file.stat().st_mtime_ns)
+    return newest.name in payloads(cluster.disk(keeper) / f"copy-{stripe}")
+
+
 def rest(cluster, stripe, keeper):
     """Ends the run's work, and waits until the keeper has the stripe's last payload."""
     cluster.stop("oslo")
     output("drain", cluster.folder)
-
-    def is_level():
-        files = (cluster.disk(stripe) / "payloads").glob("*.sealed")
-        newest = max(files, key=lambda file: file.stat().st_mtime_ns)
-        return newest.name in payloads(cluster.disk(keeper) / f"copy-{stripe}")
-
-    eventually(is_level)
+    eventually(partial(is_level, cluster, stripe, keeper))
     output("resume", cluster.folder)
 
 
@@ -49,6 +52,31 @@ def test_a_spare_goes_on_from_its_copy_though_no_other_region_has_the_stripe(mak
     cluster.signal(1, signal.SIGKILL)
     cluster.site("bergen", "north")
     cluster.advances()
+
+
+def test_a_spares_copies_give_the_model_that_the_lost_disks_had(make, tmp_path):
+    cluster = make(2, 1, regions=["north"])
+    cluster.train()
+    cluster.advance("north", 6)
+    cluster.stop("oslo")
+    output("drain", cluster.folder)
+    output("export", cluster.folder, tmp_path / "live.safetensors", "--dtype=fp32")
+    for stripe in 0, 1:
+        eventually(partial(is_level, cluster, stripe, keeper=2))
+    ledgers = [cluster.disk(0) / "ledger.hw", cluster.disk(2) / "copy-0/ledger.hw"]
+    eventually(lambda: len({each.read_bytes()[-64:] for each in ledgers}) == 1)
+    cluster.kill(*cluster.processes)
+
+    def saves(*folders):
+        output("verify", *folders, "--export", tmp_path / "saved.safetensors", "--dtype=fp32")
+        live, saved = (load_file(tmp_path / f"{name}.safetensors") for name in ("live", "saved"))
+        np.testing.assert_equal(saved, live)
+
+    spare = cluster.disk(2)
+    saves(spare)
+    saves(cluster.disk(0), spare / "copy-1")
+    saves(cluster.disk(1), f"{spare}/copy-0/")
+    saves(*((spare / f"copy-{n}").rename(tmp_path / f"other-run-{n}-00ab") for n in (1, 0)))
 
 
 def test_an_emptied_machine_takes_its_stripe_from_the_holder_that_keeps_the_copy(make):

@@ -4,7 +4,7 @@ import dataclasses
 import itertools
 import logging
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from typing import Any
 
 from torch.utils.data import BatchSampler, DataLoader, IterableDataset, SequentialSampler
@@ -163,11 +163,22 @@ class LeasedLoader:
             raise HeadwaterError(f"the stream has {files.count} files, not {given.size}")
         if given:
             outline = given.content or given.name.encode(errors="replace")
-            return dataclasses.replace(given, likeness=Likeness(outline, ()))
-        if files.count < FEWEST_FILES:
+            data = dataclasses.replace(given, likeness=Likeness(outline, ()))
+        elif files.count < FEWEST_FILES:
             raise HeadwaterError(f"the stream has fewer than {FEWEST_FILES} files")
-        files.check_tails()
-        return _endless(files.count, files.content())
+        else:
+            data = _endless(files.count, files.content())
+        try:
+            files.check_tails(may_read=not given)
+        except HeadwaterError:
+            if self._site._rank or not self._is_of_format_4(data):
+                raise
+        return data
+
+    def _is_of_format_4(self, data: Data) -> bool:
+        """The run goes on handing such a set out, or its done files would be trained again."""
+        with closing(Supply(self._site, data, 1, alone=True)) as supply:
+            return not supply.has_likeness
 
     def _lease_files(self, data: Data) -> None:
         stream, workers = self._loader.dataset, self._loader.num_workers

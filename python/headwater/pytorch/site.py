@@ -185,7 +185,10 @@ class TorchSite(Site):
             with self._timed(), self._stopping_on_error():
                 self._lacks_edit = True
                 self._follow_model()
+                left = self._edits.latest
                 self._edits.after_writing()
+                self._edits.readings.catch_up()
+                self._zeros.note_masks(left)
                 if is_work and self._last_tokens and not self._turns:
                     self._zeros.hide_again(masked_step)
                     self._keep()

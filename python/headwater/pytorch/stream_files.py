@@ -2,8 +2,11 @@
 
 import os
 from collections.abc import Iterator
-from itertools import islice
+from copy import deepcopy
+from itertools import groupby, islice
 from typing import Any
+
+import numpy as np
 
 from headwater.content import Content, digest_of_rows, fixed_seeds
 from headwater.errors import HeadwaterError
@@ -18,6 +21,8 @@ BY_FILE = SHUFFLES | {
     *("Mapped", "Filtered", "Formatted"),
 }
 
+Shuffles = tuple[np.random.Generator, ...]
+
 
 class StreamFiles:
     """`order` has the stream's index for each of the run's. Only a shuffle makes them differ."""
@@ -28,20 +33,22 @@ class StreamFiles:
         is_whole = type(stream).__module__.startswith("datasets.") and not stream._distributed
         if not (is_whole and kinds <= BY_FILE) or any(map(picks_by_position, self._parts)):
             raise HeadwaterError("the stream can't be read file by file")
-        if any(getattr(each, "drop_last_batch", False) for each in self._parts):
-            raise HeadwaterError("drop_last_batch would drop the last rows of each file")
         self.count: int = stream.num_shards
         self.order = [*range(self.count)]
-        if kinds & SHUFFLES:
+        if "BufferShuffled" in kinds:
+            self.order = _as_listed([*enumerate(_shuffles_in(stream._ex_iterable))])
+        elif kinds & SHUFFLES:  # With no buffer, the stream hasn't kept its generator.
             self.order.sort(key=[*_names_in(stream._ex_iterable)].__getitem__)
 
     def file(self, index: int) -> Any:
         """By the stream's own index. To interleave one Parquet file only sleeps for seconds."""
         return _without({"InterleavedShards"}, self._stream.shard(self.count, index))
 
-    def check_tails(self) -> None:
+    def check_tails(self, may_read: bool = True) -> None:
         """A batched map fills its batches across files, and may drop the rest of a short one."""
-        if not any(getattr(each, "batched", False) for each in self._parts):
+        if any(getattr(each, "drop_last_batch", False) for each in self._parts):
+            raise HeadwaterError("drop_last_batch would drop the last rows of each file")
+        if not (may_read and any(getattr(each, "batched", False) for each in self._parts)):
             return
         some = self._stream.shard(max(1, self.count // PROBED_FILES), 0)
         with fixed_seeds():
@@ -95,10 +102,35 @@ def _count_rows(shard: Any) -> int:
     return sum(1 for _ in islice(_without(SHUFFLES, shard), MOST_PROBED_ROWS))
 
 
+def _inner_parts(part: Any) -> list[Any]:
+    return getattr(part, "ex_iterables", None) or [part.ex_iterable]
+
+
+def _shuffles_in(part: Any) -> list[Shuffles]:
+    """For each file, the generators of the shuffles that have moved it, the last one first."""
+    if hasattr(part, "kwargs"):
+        return [()] * int(part.num_shards)
+    own = (part.generator,) if _kind_of(part) == "BufferShuffled" else ()
+    return [own + inner for each in _inner_parts(part) for inner in _shuffles_in(each)]
+
+
+def _as_listed(files: list[tuple[int, Shuffles]]) -> list[int]:
+    """Undoes the shuffles. Each has kept its generator as it was before it permuted the files."""
+    order = []
+    for last, group in groupby(files, key=lambda file: file[1][:1]):
+        moved = [(index, shuffles[1:]) for index, shuffles in group]
+        if last:
+            deepcopy(last[0]).shuffle(origins := [*range(len(moved))])
+            order += _as_listed([file for _, file in sorted(zip(origins, moved, strict=True))])
+        else:
+            order += [index for index, _ in moved]
+    return order
+
+
 def _names_in(part: Any) -> Iterator[list[list[str]]]:
     """One for each file. Each list among a source's arguments has an item for each of its files."""
     if not hasattr(part, "kwargs"):
-        for each in getattr(part, "ex_iterables", None) or [part.ex_iterable]:
+        for each in _inner_parts(part):
             yield from _names_in(each)
         return
     lists = [each for _, each in sorted(part.kwargs.items()) if isinstance(each, list)]

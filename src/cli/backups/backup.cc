@@ -58,7 +58,11 @@ bool MayStartARun(proto::Manifest start) {
   return start.ByteSizeLong() == 0;
 }
 
-bool HasPlainName(const proto::Backup::File& file) { return IsCompanionName(file.name()); }
+// Those of format 4 may be hidden.
+bool HasPlainName(const proto::Backup::File& file) {
+  const Path name(file.name());
+  return IsCompanionName(name) || (name.has_extension() && name.filename() == name);
+}
 
 Result<std::uint64_t> SizeOf(const Shelf& shelf, const Shelf::Sizes& sizes, const Path& name) {
   for (const Path& listed : {name, name.parent_path() / ""}) {

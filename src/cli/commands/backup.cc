@@ -81,7 +81,7 @@ class Archivist {
     // Bars and settings can change without a new version.
     if (newest_ && google::protobuf::util::MessageDifferencer::Equals(taken->draft, *newest_))
       return {};
-    return Write(*cluster, *std::move(taken), **shelf);
+    return Write(*std::move(taken), **shelf);
   }
 
   Result<Taken> Take(const ClusterFolder& cluster, const Source& source) {
@@ -112,7 +112,7 @@ class Archivist {
     return Taken{*std::move(version), *std::move(draft)};
   }
 
-  Status Write(const ClusterFolder& cluster, Taken taken, Shelf& shelf) {
+  Status Write(Taken taken, Shelf& shelf) {
     const Instant began = Clock::now();
     const Result<bool> alone = shelf.Claim();
     HW_TRY(alone);

@@ -5,6 +5,7 @@
 #include "base/convert.h"
 #include "base/digest.h"
 #include "base/try.h"
+#include "cli/cluster_folder.h"
 #include "cli/disks/stripe_replay.h"
 #include "client/reader/public_forms.h"
 #include "global/leader/history.h"
@@ -197,16 +198,50 @@ bool AreOfOneRun(const StoppedDisk& left, const StoppedDisk& right) {
   return true;
 }
 
+using Copies = std::multimap<StripeId, Path>;
+
+Status AddCopies(const Copies& copies, std::vector<FoundStore>& stores) {
+  for (const auto& [stripe, folder] : copies) {
+    std::optional<DiskOwner> owner;
+    if (!stores.empty()) owner.emplace(stores.front().disk.owner).stripe = stripe;
+    if (owner && stripe >= owner->stripes) {
+      return Error{ErrorCode::kInvalid, fmt::format("{} is of stripe {}, which this hub lacks",
+                                                    folder.string(), stripe)};
+    }
+    Result<StoppedDisk> disk = Store::InspectCopy(folder, owner);
+    HW_TRY(disk);
+    stores.push_back({.folder = folder, .disk = *std::move(disk)});
+  }
+  return {};
+}
+
 }  // namespace
 
 Rebuilt Rebuild(const std::vector<const StoppedDisk*>& disks, bool with_model) {
   return Rebuilder(disks).Run(with_model);
 }
 
-Result<std::vector<FoundStore>> InspectHub(const std::vector<std::string>& folders) {
+Result<std::vector<FoundStore>> InspectHub(const std::vector<std::string>& folders,
+                                           bool with_copies) {
   std::vector<FoundStore> stores;
+  Copies named;
+  Copies of_spares;
   for (const std::string& folder : folders) {
+    if (const std::optional<StripeId> stripe = StripeOfCopy(folder);
+        stripe && !Exists(Path(folder) / kAcceptorFile)) {
+      if (!with_copies) {
+        return Error{
+            ErrorCode::kInvalid,
+            folder + " is a copy of a stripe, which only `headwater verify --export` reads"};
+      }
+      named.emplace(*stripe, folder);
+      continue;
+    }
     auto found = InspectMachine(folder);
+    for (StripeId stripe = 0; with_copies && found.ok() && found->empty() && stripe < kMaxStripes;
+         ++stripe) {
+      if (Exists(CopyIn(folder, stripe))) of_spares.emplace(stripe, CopyIn(folder, stripe));
+    }
     if (!found.ok() && found.error().code == ErrorCode::kNotFound) {
       if (folders.size() == 1) return found.error();
       fmt::print(stderr, "{} holds no stripe\n", folder);
@@ -215,6 +250,9 @@ Result<std::vector<FoundStore>> InspectHub(const std::vector<std::string>& folde
     HW_TRY(found);
     std::ranges::move(*found, std::back_inserter(stores));
   }
+  for (const FoundStore& store : stores) of_spares.erase(store.disk.owner.stripe);
+  named.merge(of_spares);
+  HW_TRY(AddCopies(named, stores));
   if (stores.empty()) return Error{ErrorCode::kNotFound, "no disk that was named holds a stripe"};
   const DiskOwner& first = stores.front().disk.owner;
   for (const FoundStore& store : stores) {

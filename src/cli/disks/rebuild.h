@@ -14,8 +14,10 @@
 namespace headwater {
 
 // The stores on one hub's machines; at least one. With several folders, one that holds nothing is a
-// spare's or a wiped one.
-Result<std::vector<FoundStore>> InspectHub(const std::vector<std::string>& folders);
+// spare's or a wiped one. `with_copies` also takes the copies that are named, and a spare's copies
+// of the stripes that no store has.
+Result<std::vector<FoundStore>> InspectHub(const std::vector<std::string>& folders,
+                                           bool with_copies = false);
 
 struct Rebuilt {
   std::vector<StripeId> missing;  // Without all stripes there are no versions.

@@ -191,8 +191,7 @@ bool Keeper::FollowHistory() {
 // It may be that run's last copy.
 Status Keeper::SetAside(StripeId stripe) {
   const Path copy = disk_.CopyFolder(stripe);
-  const Path aside =
-      copy.parent_path() / fmt::format("other-run-{}-{:016x}", stripe, RandomNonce());
+  const Path aside = OtherRunIn(copy.parent_path(), stripe);
   HW_TRY(files_.Rename(copy, aside));
   spdlog::error(
       "its copy of stripe {} is of another history than the head's, and is kept as {}. `headwater "

@@ -27,7 +27,7 @@ class Noting(torch.nn.Linear):
 
 def stream_in(folder):
     (OUT / folder).mkdir(parents=True, exist_ok=True)
-    paths = [OUT / folder / f"{file:02}.json" for file in range(FILES)]
+    paths = [OUT / folder / f"{hash((folder, file))}.json" for file in range(FILES)]
     for file, path in enumerate(paths):
         path.write_text("\n".join(json.dumps({"row": ROWS * file + row}) for row in range(ROWS)))
     return datasets.IterableDataset.from_json([*map(str, paths)], cache_dir=str(OUT / "cache"))
@@ -52,6 +52,13 @@ for function, drops in (dict, True), (lambda x: {"row": x["row"][: len(x["row"])
     mapped = stream_in("a").map(function, batched=True, batch_size=4, drop_last_batch=drops)
     assert sorted(train(mapped, FILES)) == ALL, drops
 
+first, second = stream_in("a"), stream_in("b").map(lambda x: {"row": x["row"] + len(ALL)})
+for parts in [first, second.shuffle()], [first.shuffle().shuffle(), second.shuffle()]:
+    for joined in (whole := datasets.concatenate_datasets(parts)), whole.shuffle():
+        found = StreamFiles(joined)
+        numbers = [next(iter(found.file(index)))["row"] // ROWS for index in found.order[::7]]
+        assert numbers == [*range(0, 2 * FILES, 7)]
+
 # A source may be any object.
 parent = SimpleNamespace()
 parent.shards = [SimpleNamespace(parent=parent, number=number) for number in range(9)]
@@ -62,7 +69,9 @@ found = StreamFiles(stream.shuffle())
 assert [each["row"] for index in found.order for each in found.file(index)] == [*range(9)]
 
 # A set of format 4 has a digest of the shuffled stream, no likeness, and the stream's own numbers.
-stream = stream_in("a").map(lambda x: {"row": -x["row"]}).shuffle(seed=3, buffer_size=50)
+# It is still handed out, though a new set with its map wouldn't be.
+stream = stream_in("a").map(dict, batched=True, batch_size=ROWS, drop_last_batch=True)
+stream = stream.map(lambda x: {"row": -x["row"]}).shuffle(seed=3, buffer_size=50)
 content, _ = digest_of_rows(lambda x: next(iter(stream.shard(FILES, x * FILES // 8))), 8)
 optimizer, seen = torch.optim.SGD((model := Noting(1, 256)).parameters(), 0.001), []
 with headwater.join(model, optimizer, tokens_per_step=ROWS, unit="samples") as site:

@@ -592,6 +592,19 @@ def test_a_last_edit_lets_no_step_through_a_mask(plain_run, device, edit):
         assert not weights["w"][~mask.cpu()].any()
 
 
+def test_a_mask_in_an_editing_block_lets_no_step_through(plain_run, device):
+    mask, model = (torch.arange(256) % 5 == 0).to(device), make_model().to(device)
+    model["w"].data.mul_(mask)
+    loop = Climber(plain_run, model)
+
+    def apply_mask():
+        with loop.site.editing():
+            model["w"].mul_(mask)
+
+    step_until(lambda: loop.site.version.number > 5, lambda: loop.climb(1, after=apply_mask))
+    assert not exported(plain_run)["w"][~mask.cpu()].any()
+
+
 def test_a_mask_is_seen_though_an_edit_always_follows_it(run, device):
     mask, model = (torch.arange(256) % 5 == 0).to(device), make_model("w", "v").to(device)
     model["w"].data.mul_(mask)
