@@ -1,18 +1,28 @@
 # Sites wait for samples, or leases move for nothing (open)
 
-**Found by** independent tests of how the run hands out data, and of its limits. None of these makes a sample done that wasn't trained, so [those bugs](../trained-samples.md) came first. No fix has been tried.
+**Found by** independent tests of how the run hands out data, and of its limits.
+
+## Fixed
+
+[The rules for holders that can't deliver](../yielding-leases.md) have the attempts and the costs. The tests are in `tests/data/stalls_test.cc`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A hub that ran for 2 s in every 7 stopped a pass for good | Being heard renewed its lease, and it hands out none of that in its first T | It is silent until it has run for T. The pass now ends 42 s after the fault |
+| Leaders that changed every 20 s never took a lease back | Each began the silence anew | Each hub adds up its ballots |
+| A site that reached only its hub's head held 1,964 of 4,000 samples | It counted as present | It is away until all of its ranks reach all stripes |
+| A newcomer waited 17 s, and then trained a repeat | It waited for a share of the pass that nobody was asked to give back | Only a taker with nothing of later passes waits, and only during a recall. It now waits 1.2 s |
+| A stream's region lost its lease in 35 s, with hours left | A site reported a file for each step as its pace | It reports the files that it ends. It still holds a spare for each open file, since all may end at once |
+| After three refusals, an endless loop waited 10 s | A false pace of zero held for later passes too | A failing site gets whatever sound ones can spare |
+| A paused loop cost 122 ledger entries in 20 s | That zero held only while the pass had no free place | It keeps its places until another is short, and gets no more. Now 8 entries |
+| After a first step of 25 s, a region took no work for 21 s. A hung site showed as training for two minutes | `Rounds` stored deadlines from an old or unknown pace | A new pace shortens both |
+
+## Open
 
 The tests that are expected to fail are in `tests/data/known_bugs_test.cc`, `tests/python/test_known_bugs_of_data.py` and `tests/python/pytorch/test_known_bugs_of_trainer_data.py`.
 
 | How it showed | Cause | Left to try |
 |---|---|---|
-| A hub that ran for 2 s in every 7 stopped a pass for good | Being heard renews its lease, and it hands out none of it in its first T | Count it as silent until it has run for T |
-| A site that reached only its hub's head held 1,964 of 4,000 samples | It counts as present, seated or not | Count it as absent |
-| A newcomer waited 17 s, and then trained a repeat | It waits for a share of the pass that nobody is asked to give back | Wait only during a recall |
-| A stream's region lost its lease in 35 s, with hours left | A site reports a file for each step as its pace | Report the files that it ends |
-| After three refusals, an endless loop waited 10 s | Standing back sets the pace to zero for later passes too | Stand back in the first open pass only |
-| A paused loop cost 122 ledger entries in 20 s | It stands back only while the pass has no free place | Give it no more in any case |
-| After a first step of 25 s, a region took no work for 21 s. A hung site showed as training for two minutes | `Rounds` stores deadlines from an old or unknown pace | Compute them from the present pace |
 | Uneven Trainers ended a fifth short of a single pass | The callback follows only steps | Follow samples |
 | A site hung after 2,200 sets, and lost a restarted hub after 600 | Finished sets stay in its claim | Leave them out |
 | A mixture of 300 sets dropped its hub twice a second | The site answers each allotment with a whole claim | Queue at most one heartbeat |

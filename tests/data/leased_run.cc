@@ -27,6 +27,7 @@ LeasedRun::LeasedRun(const Shape& shape)
     HW_CHECK(
         ledger_.Load({}, [](auto, auto count) { return std::vector<std::string>(count); }).ok());
   }
+  ChangeLeader();
   proto::Manifest first = NextVersion();
   *first.mutable_model() = ToProto(std::vector{TensorSpec{.name = "w", .shape = {1}}});
   Choose(first);
@@ -61,6 +62,16 @@ void LeasedRun::Crash(Site& site) {
   sites_.remove_if([&site](const Site& each) { return &each == &site; });
 }
 
+void LeasedRun::Redial(Site& site) {
+  regional::Roster& roster = *hubs_[site.region].roster;
+  roster.Remove(roster.Named(site.name).value());
+  Connect(site);
+}
+
+void LeasedRun::ChangeLeader() {
+  lessor_ = std::make_unique<Lessor>(ledger_, roster_, config_.silence);
+}
+
 void LeasedRun::RestartHub(std::uint32_t region) {
   Hub& hub = hubs_[region];
   hub = {.nonce = ++last_id_, .is_cut = hub.is_cut, .run = {.positions = hub.run.positions}};
@@ -83,7 +94,7 @@ void LeasedRun::Restore(std::uint64_t version) {
   proto::Manifest restore = NextVersion();
   *keep.mutable_kept(0)->mutable_payload() = restore.payload();
   Choose(keep);
-  HW_CHECK(lessor_.CanRestore(version));
+  HW_CHECK(lessor_->CanRestore(version));
   restore.mutable_restore()->set_from(version);
   Choose(restore);
   for (std::size_t undone = version + 1; undone < added_.size(); ++undone) added_[undone].clear();
@@ -113,8 +124,9 @@ void LeasedRun::Tick() {
   for (Site& site : sites_) {
     Train(site);
     Hub& hub = hubs_[site.region];
-    hub.subleases->OnClaim(*hub.roster->places().at(site.connection).rank,
-                           site.stock.Claim().value(), site.trained > 0 ? site.step_s : 0);
+    regional::RankEntry& rank = *hub.roster->places().at(site.connection).rank;
+    rank.attached = site.is_seated;
+    hub.subleases->OnClaim(rank, site.stock.Claim().value(), site.trained > 0 ? site.step_s : 0);
   }
   std::optional<proto::Manifest> manifest;
   const bool makes_version = now_ >= version_at_;
@@ -126,7 +138,7 @@ void LeasedRun::Tick() {
   for (std::uint32_t region = 0; region < shape_.regions; ++region) {
     Hub& hub = hubs_[region];
     hub.run.has_leader = !hub.is_cut;
-    hub.subleases->Advance(hub.granted, now_);
+    hub.subleases->Advance(hub.granted, FromSeconds(shape_.period_s), now_);
     if (hub.is_cut) continue;
     proto::Report report;
     report.set_nonce(hub.nonce);
@@ -157,7 +169,7 @@ void LeasedRun::Tick() {
     Hub& hub = hubs_[region];
     if (hub.is_cut) continue;
     proto::Agenda agenda;
-    lessor_.AddRecalls(region, agenda);
+    lessor_->AddRecalls(region, agenda);
     hub.run.recalls = std::make_shared<std::vector<proto::DataRecall>>(agenda.recalls().begin(),
                                                                        agenda.recalls().end());
     hub.run.positions = positions_;
@@ -231,13 +243,18 @@ void LeasedRun::Seal(std::uint32_t region) {
   Hub& hub = hubs_[region];
   const RegionStanding standing = ledger_.standing(region);
   const bool was_applied = !hub.sealed || hub.sealed->judgement.applied();
-  hub.subleases->OnJudged(standing.judged, was_applied);
+  hub.subleases->OnJudged(standing.judged);
   Delta& delta = hub.sealed.emplace(Delta());
   data::Trained trained;
   for (const auto& [connection, place] : hub.roster->places()) {
     Site& site = *connections_.at(connection);
     site.stock.OnFate(1, site.updates, was_applied);
-    if (site.steps == 0 || hub.is_drained || !site.is_seated) continue;
+    if (site.steps == 0 || hub.is_drained || !site.is_seated || !site.delivers) continue;
+    if (site.drops_work) {
+      site.stock.OnWorkDropped();
+      site.work.clear();
+      continue;
+    }
     const auto places = site.stock.OnSeal(++site.updates);
     if (std::exchange(site.is_spoiled, false)) {
       hub.subleases->OnSettled({.sources = {{site.session}}, .refusal = "spoiled"});
@@ -284,7 +301,7 @@ proto::Manifest LeasedRun::NextVersion() const {
 }
 
 void LeasedRun::Choose(std::optional<proto::Manifest> manifest) {
-  lessor_.Amend(manifest, *positions_, shape_.period_s, /*cut_is_open=*/true, now_);
+  lessor_->Amend(manifest, arrears_, shape_.period_s, /*cut_is_open=*/true, now_);
   if (!manifest) return;
   manifest->set_index(ledger_.size() + 1);
   *manifest->mutable_parent() = ToProto(ledger_.head());

@@ -40,8 +40,10 @@ class LeasedRun {
     double step_s = 0;
     Stock stock{session};
     Mixture mixture;
-    bool pauses = false;    // Its loop does, while its heartbeats go on.
-    bool is_seated = true;  // Otherwise it reaches only its hub's head.
+    bool pauses = false;      // Its loop does, while its heartbeats go on.
+    bool is_seated = true;    // Otherwise it reaches only its hub's head.
+    bool delivers = true;     // Otherwise its uploads never end.
+    bool drops_work = false;  // Before each seal.
     // With these, each sample is a file, and a step trains a row of each open one.
     std::function<std::uint64_t(std::uint64_t file)> rows_of;
     std::size_t at_once = 1;
@@ -66,6 +68,8 @@ class LeasedRun {
   Site& AddSite(std::uint32_t region, double step_s, const DataOptions& options,
                 const std::string& name = "");
   void Crash(Site& site);
+  void Redial(Site& site);
+  void ChangeLeader();
   void RestartHub(std::uint32_t region);
   void CutOff(std::uint32_t region, bool is_cut) { hubs_[region].is_cut = is_cut; }
   void RefuseDeltasOf(std::uint32_t region, bool are_refused = true) {
@@ -127,7 +131,8 @@ class LeasedRun {
   Ledger ledger_;
   std::shared_ptr<const data::Positions> positions_ = std::make_shared<data::Positions>();
   HubRoster roster_{config_, now_};
-  Lessor lessor_{ledger_, roster_, now_};
+  Arrears arrears_;
+  std::unique_ptr<Lessor> lessor_;
   std::deque<Hub> hubs_;
   std::list<Site> sites_;
   std::map<regional::ConnectionId, Site*> connections_;

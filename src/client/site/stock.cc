@@ -20,6 +20,9 @@ constexpr std::size_t kMostUpdates = 64;
 constexpr std::uint64_t kMostEarlyTries = 32;
 constexpr std::size_t kMostWarnings = 100;  // For a loop that never takes them.
 
+// A stream's pace goes by about so many of its last files.
+constexpr double kFilesInPace = 32;
+
 using data::InPasses;
 
 }  // namespace
@@ -125,7 +128,15 @@ Status Stock::Use(std::uint64_t batch) {
                              "goes into one step",
                              batch)};
   }
-  if (!long_.End(batch)) data::Add(drawn.mapped().places, step_.places);
+  if (long_.End(batch)) {
+    for (const std::uint64_t key : drawn.mapped().mixed) {
+      sets_.at(key).long_ended += static_cast<double>(drawn.mapped().samples);
+      step_.mixed.push_back(key);
+    }
+  } else {
+    data::Add(drawn.mapped().places, step_.places);
+    for (const std::uint64_t key : drawn.mapped().mixed) sets_.at(key).long_steps = 0;
+  }
   step_.samples += drawn.mapped().samples;
   return {};
 }
@@ -204,10 +215,30 @@ void Stock::OnStep(bool has_tokens) {
   }
   long_.OnStep(has_tokens, work_);
   FailSpoiledLongBatches();
+  NotePace(step);
+}
+
+void Stock::NotePace(const Drawn& step) {
+  std::map<std::uint64_t, double> open;
+  for (const std::uint64_t key : step.mixed) open[key];
   for (const auto& [id, batch] : batches_) {
     if (!long_.has(id)) continue;
-    for (const std::uint64_t key : batch.mixed) ++sets_.at(key).asks;
+    for (const std::uint64_t key : batch.mixed) open[key] += static_cast<double>(batch.samples);
   }
+  for (const auto& [key, samples] : open) {
+    Set& set = sets_.at(key);
+    ++set.asks;
+    set.long_open = samples;
+    const double kept = std::min(1.0, (kFilesInPace + 4 * samples) / std::max(1.0, set.long_ended));
+    set.long_steps = kept * (set.long_steps + 1);
+    set.long_ended *= kept;
+  }
+}
+
+// An open file counts as about to end, so a stream's pace begins too high and never too low.
+double Stock::StepSamples(const Set& set) const {
+  if (set.long_steps > 0) return (set.long_ended + set.long_open) / set.long_steps;
+  return static_cast<double>(std::max(set.batch, step_samples_));
 }
 
 void Stock::OnWorkDropped() {
@@ -337,11 +368,11 @@ std::optional<proto::DataClaim> Stock::Claim() {
     *claimed.mutable_used() = data::Encode(held);
     *claimed.mutable_barred() = data::Encode(set.barred);
     *claimed.mutable_failed() = data::Encode(set.failed);
-    claimed.set_step_samples(
-        static_cast<float>(set.share * static_cast<double>(std::max(set.batch, step_samples_))));
-    // A mixture rounds each set's part up or down.
-    const double part = std::ceil(set.share * static_cast<double>(set.batch));
-    claimed.set_batch(std::min(set.batch, static_cast<std::uint64_t>(part) + 1));
+    claimed.set_step_samples(static_cast<float>(set.share * StepSamples(set)));
+    // A mixture rounds each set's part up or down, and a stream's open files may all end at once.
+    const auto batch = std::max(set.batch, static_cast<std::uint64_t>(set.long_open));
+    const double part = std::ceil(set.share * static_cast<double>(batch));
+    claimed.set_batch(std::min(batch, static_cast<std::uint64_t>(part) + 1));
     claimed.set_asks(set.asks);
     set.claimed_unused = unused(key);
   }

@@ -98,6 +98,11 @@ class Stock {
     std::uint64_t batch = 0;
     double share = 0;
     std::uint64_t asks = 0;
+    // The recent steps on long batches of its mixture, and their samples that have ended or are
+    // open.
+    double long_steps = 0;
+    double long_ended = 0;
+    double long_open = 0;
 
     void Sort();
     void PutFirst(std::span<const data::Span> places);
@@ -108,6 +113,8 @@ class Stock {
     std::vector<std::uint64_t> mixed;
   };
 
+  void NotePace(const Drawn& step);
+  [[nodiscard]] double StepSamples(const Set& set) const;
   void Fail(const data::Places& places);
   void GiveUp(Set& set, const data::Ranges& places, std::string_view why);
   void FailSpoiledLongBatches();

@@ -34,14 +34,17 @@ Suspects::Group Suspects::OnSpoiled(const data::Places& places) {
   if (!tried.empty()) {
     trial_.clear();
     groups_.pop_front();
-    // Among others it must fail twice, since any of those may be bad too.
+    // Among others it must fail twice, and its first companions must pass in between.
     if (trial_is_last_ && (others.empty() || tried == accused_)) {
       culprit = std::move(tried);
+      accused_.clear();
       halves_ = false;
     } else {
-      halves_ = true;
-      if (trial_is_last_) accused_ = tried;
+      halves_ = !trial_is_last_;
+      accused_ = trial_is_last_ ? tried : Group();
       groups_.push_front(std::move(tried));
+      if (trial_is_last_) groups_.push_front(std::exchange(others, {}));
+      if (groups_.size() > kMostGroups) groups_.pop_back();
     }
   } else if (groups_.size() == kMostGroups && !was_sound) {
     halves_ = false;

@@ -43,8 +43,8 @@ Head::Head(const ClusterConfig& config, const HeadOptions& options, const HeadPo
       needed_(context_, orders_, reports_),
       lockstep_(config.stripes, options.journal.shown),
       serving_(context_, agreement_, ports.journal, lockstep_, tenancy_, options.journal.shown),
-      leading_(context_, agreement_, lockstep_, data_, agenda_,
-               std::bind_front(&Head::SendAgenda, this), ports.unix_time_s),
+      leading_(context_, agreement_, lockstep_, agenda_, std::bind_front(&Head::SendAgenda, this),
+               ports.unix_time_s),
       applied_at_(context_.now()) {
   config_.later_voters = context_.ledger.seating().voters();
   tenancy_.Follow(context_.ledger);

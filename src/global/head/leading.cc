@@ -46,7 +46,7 @@ void Leading::CarryOut(Coordinator::Effects effects, const Own& own) {
     effects.proposal = agreement_.ChangeTo(effects.voters->voters, effects.voters->heads);
   if (!effects.successor && agreement_.can_propose()) {
     Attest(own, effects.proposal);
-    coordinator_.value().AddData(effects.proposal, *data_.Positions(), context_.now());
+    coordinator_.value().AddData(effects.proposal, arrears_, context_.now());
   }
   if (!effects.proposal) return;
   effects.proposal->set_time_s(unix_time_s_());

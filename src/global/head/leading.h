@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "agreement/agreement.h"
-#include "global/head/data_desk.h"
 #include "global/head/head_context.h"
 #include "global/head/lockstep.h"
 #include "global/leader/coordinator.h"
@@ -28,12 +27,10 @@ class Leading {
 
   // `agenda` is the newest that this hub has from any leader.
   Leading(const HeadContext& context, Agreement& agreement, const Lockstep& lockstep,
-          DataDesk& data, const proto::Agenda& agenda, SendAgenda send,
-          std::function<std::uint64_t()> unix_time_s)
+          const proto::Agenda& agenda, SendAgenda send, std::function<std::uint64_t()> unix_time_s)
       : context_(context),
         agreement_(agreement),
         lockstep_(lockstep),
-        data_(data),
         agenda_(agenda),
         send_(std::move(send)),
         unix_time_s_(std::move(unix_time_s)) {}
@@ -57,11 +54,11 @@ class Leading {
   const HeadContext& context_;
   Agreement& agreement_;
   const Lockstep& lockstep_;
-  DataDesk& data_;
   const proto::Agenda& agenda_;
   SendAgenda send_;
   std::function<std::uint64_t()> unix_time_s_;
 
+  Arrears arrears_;
   std::optional<Coordinator> coordinator_;
   std::deque<Attestation>
       agreed_;  // The last that a majority reported to this hub as their leader.

@@ -36,7 +36,7 @@ Coordinator::Coordinator(const ClusterConfig& config, const Ledger& ledger, Ball
       leavers_(roster_, ballot),
       mover_(config, ledger, roster_, now),
       policy_(config, std::move(former_plan), now),
-      lessor_(ledger, roster_, now),
+      lessor_(ledger, roster_, config.silence),
       sent_(kMaxRegions) {
   if (const auto version = ledger.version()) drift_ = ledger.at(ledger.IndexOf(*version)).drift();
   sharer_.Recall(ledger, roster_.size());

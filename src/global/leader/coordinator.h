@@ -54,11 +54,10 @@ class Coordinator {
   // `can_propose` says that no manifest is open. A proposal must then be made.
   Effects Advance(bool can_propose, Instant now);
   // Must follow an Advance that could propose and named no successor, once `proposal` has all else.
-  void AddData(std::optional<proto::Manifest>& proposal, const data::Positions& positions,
-               Instant now) {
+  void AddData(std::optional<proto::Manifest>& proposal, Arrears& arrears, Instant now) {
     // A backup brings its own sets, with version 0.
     if (!ledger_.version() && !config_.backup.empty()) return;
-    lessor_.Amend(proposal, positions, policy_.period_s(), !cuts_.empty(), now);
+    lessor_.Amend(proposal, arrears, policy_.period_s(), !cuts_.empty(), now);
     if (lessor_.TakeNews()) ++revision_;
   }
 

@@ -1,6 +1,7 @@
 #include "global/leader/lessor.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/check.h"
 #include "ledger/data_history.h"
@@ -40,27 +41,32 @@ bool Lessor::CanRestore(VersionNumber version) {
   return true;
 }
 
-void Lessor::Amend(std::optional<proto::Manifest>& proposal, const data::Positions& positions,
-                   double period_s, bool cut_is_open, Instant now) {
-  if (!proposal && now < review_at_) return;
-  HW_CHECK(positions.index() == ledger_.size());
-  review_at_ = now + kReviewEvery;
-  if (!first_index_) first_index_ = ledger_.size();
-
-  Draft draft{.positions = positions};
+void Lessor::Amend(std::optional<proto::Manifest>& proposal, Arrears& arrears, double period_s,
+                   bool cut_is_open, Instant now) {
+  if (!proposal && reviewed_at_ && now < *reviewed_at_ + kReviewEvery) return;
+  if (!first_index_) {
+    first_index_ = ledger_.size();
+    arrears.BeginBallot(ledger_);
+  }
+  const data::Positions& positions = ledger_.positions();
+  Draft draft{positions, arrears, FromSeconds(kLeastLeaseS + kLeastLeasePeriods * period_s)};
+  arrears.Pass(now - std::exchange(reviewed_at_, now).value_or(now), draft.least, ledger_);
   if (proposal && proposal->has_restore() && !positions.sets().empty()) {
     HW_CHECK(restorable_.value().first == proposal->restore().from());
     draft.positions.Restore(restorable_.value().second);
     *draft.entry.mutable_whole() = draft.positions.State();
   }
   if (proposal) {
-    for (proto::Judgement& each : *proposal->mutable_judgements()) draft.positions.Judge(each);
+    for (proto::Judgement& each : *proposal->mutable_judgements()) {
+      const RegionId region = each.delta().region();
+      arrears.OnJudged(each, draft.positions,
+                       roster_.report(region).uptime_s() > ToSeconds(PatienceWith(region)));
+      draft.positions.Judge(each);
+    }
   }
-  const double least_s = kLeastLeaseS + kLeastLeasePeriods * period_s;
-  for (const auto& [set, asks] : Listen(draft, now)) {
+  for (const auto& [set, asks] : Listen(draft)) {
     TakeFailures(draft, set, asks);
-    Reclaim(draft, set, now - FromSeconds(least_s));
-    Deal(draft, set, asks, least_s);
+    Reclaim(draft, set, Deal(draft, set, asks));
   }
   has_news_ |= std::exchange(recalls_, draft.recalls) != draft.recalls;
 
@@ -80,11 +86,13 @@ bool Lessor::Answers(RegionId region) const {
          roster_.report(region).nonce() == ledger_.standing(region).nonce;
 }
 
-std::map<std::uint32_t, std::vector<Lessor::Ask>> Lessor::Listen(Draft& draft, Instant now) {
+std::map<std::uint32_t, std::vector<Lessor::Ask>> Lessor::Listen(Draft& draft) {
   std::map<std::uint32_t, std::vector<Ask>> asks;
   // A drained hub's sites train on, but their work waits. If others can do it, it counts as silent.
   const bool some_train = std::ranges::any_of(roster_.live_regions(), [this](RegionId region) {
-    return !roster_.report(region).resting() && !roster_.report(region).demand().sets().empty();
+    const proto::Report& report = roster_.report(region);
+    return !report.resting() &&
+           !std::ranges::all_of(report.demand().sets(), &proto::DataDemand::Set::rests);
   });
   for (const RegionId region : roster_.live_regions()) {
     const proto::DataDemand& demand = roster_.report(region).demand();
@@ -95,7 +103,8 @@ std::map<std::uint32_t, std::vector<Lessor::Ask>> Lessor::Listen(Draft& draft, I
       if (draft.positions.Bar(bar)) *draft.entry.add_bars() = bar;
     }
     if (!Answers(region) || (some_train && roster_.report(region).resting())) continue;
-    answered_at_[region] = now;
+    draft.arrears.OnHeard(region, demand.settled());
+    if (roster_.report(region).resting()) draft.arrears.Forgive(region);
     for (const proto::DataDemand::Set& set : demand.sets()) {
       if (set.set() < draft.positions.sets().size() && set.unused_size() == data::kTiers) {
         asks[set.set()].push_back({region, demand.index(), &set});
@@ -126,6 +135,9 @@ void Lessor::TakeFailures(Draft& draft, std::uint32_t set, const std::vector<Ask
   for (auto& [region, places] : passed_on) {
     places.Remove(data::Span{0, positions.PassesOver() * positions.spec.size()});
   }
+  const auto arrears_of = [&](const Ask& ask) -> Arrears::InSet& {
+    return draft.arrears.Of(ask.region, positions.spec.key());
+  };
   std::vector<proto::DataLease> second_tries;
   for (const Ask& ask : asks) {
     if (IsOld(set, ask)) continue;
@@ -134,15 +146,19 @@ void Lessor::TakeFailures(Draft& draft, std::uint32_t set, const std::vector<Ask
     for (const auto& [region, places] : passed_on) {
       if (region != ask.region) failed.Add(once.Take(places));
     }
-    const auto other = std::ranges::find_if(asks, [&ask](const Ask& each) {
-      return each.region != ask.region && each.set->samples_s() > 0;
-    });
-    if (other == asks.end()) {
-      const auto will_try = [&ask](const Ask& each) {
-        return each.region != ask.region && each.set->has_loop();
-      };
-      if (std::ranges::none_of(asks, will_try)) failed.Add(once);
+    const auto fitness = [&](const Ask& each) {
+      return std::tuple(each.region != ask.region && each.set->has_loop(),
+                        !arrears_of(each).record.has_failed,
+                        each.set->samples_s() > each.set->yielding_samples_s());
+    };
+    const auto other = once.empty() ? asks.begin() : std::ranges::max_element(asks, {}, fitness);
+    // These have come back untried from a region that delivers nothing.
+    if (arrears_of(ask).has_delivered && arrears_of(*other).record.has_failed)
+      failed.Add(once.Take(passed_on[ask.region]));
+    if (!std::get<0>(fitness(*other))) {
+      failed.Add(once);
     } else if (draft.Return(set, ask.region, data::Encode(once))) {
+      arrears_of(*other).record.Deliver();  // Otherwise they would be recalled at once.
       passed_on[ask.region].Add(once);
       second_tries.push_back(LeaseOf(set, other->region, data::Encode(once)));
       note_change(ask);
@@ -160,36 +176,56 @@ void Lessor::TakeFailures(Draft& draft, std::uint32_t set, const std::vector<Ask
       positions.free.empty() && !(second_tries.empty() && draft.entry.failed().empty());
 }
 
+Duration Lessor::PatienceWith(RegionId region) const {
+  if (region >= roster_.size()) return data::kLongestPause;
+  return std::max(data::kLongestPause, FromSeconds(roster_.report(region).demand().patience_s()));
+}
+
+bool Lessor::IsSilent(const Draft& draft, RegionId region) const {
+  const Arrears::OfRegion& since = draft.arrears.Of(region);
+  return std::max({since.unheard, since.unsettled - silence_,
+                   since.fruitless - PatienceWith(region)}) > draft.least;
+}
+
 // A silent region may be training, and its work would then be repeats. So it keeps its lease until
-// the pass has nothing else to give.
-void Lessor::Reclaim(Draft& draft, std::uint32_t set, Instant silent_since) const {
+// others have nothing else of the pass.
+void Lessor::Reclaim(Draft& draft, std::uint32_t set, bool others_wait) const {
   const data::SetPositions& positions = draft.positions.sets()[set];
   const data::Span pass = data::TiersOf(positions)[0];
-  const bool is_needed = positions.free.Within(pass).empty();
   std::vector<RegionId> regions;
   for (const auto& [region, lease] : positions.leases) {
-    const auto answered = answered_at_.find(region);
-    if ((answered == answered_at_.end() ? began_ : answered->second) > silent_since) continue;
     const bool is_gone = region < roster_.size() && roster_.gone(region);
-    if (is_gone || (is_needed && lease.begin()->first < pass.end)) regions.emplace_back(region);
+    if ((is_gone || (others_wait && lease.begin()->first < pass.end)) && IsSilent(draft, region) &&
+        roster_.settled()) {
+      regions.emplace_back(region);
+    }
   }
+  // An entry's returns come before its leases, so it can't take back what it has just leased.
+  std::erase_if(regions, [&](RegionId region) { return draft.changes.contains({set, region}); });
   for (const RegionId region : regions) {
     draft.Return(set, region, data::Encode(positions.LeaseOf(region)));
     draft.changes[{set, region}] = {ledger_.size() + 1};
+    draft.is_urgent |= others_wait;
+    draft.arrears.OnReclaimed(region, positions.spec.key());
   }
 }
 
-void Lessor::Deal(Draft& draft, std::uint32_t set, const std::vector<Ask>& asks,
-                  double least_s) const {
+bool Lessor::Deal(Draft& draft, std::uint32_t set, const std::vector<Ask>& asks) const {
+  const double least_s = ToSeconds(draft.least);
   const data::SetPositions& positions = draft.positions.sets()[set];
   const auto tiers = data::TiersOf(positions);
   std::vector<data::Taker> takers;
   for (const auto& [region, index, asked] : asks) {
     data::Taker& taker = takers.emplace_back(
         data::Taker{asked->samples_s(), asked->batches(), {asked->unused(0), asked->unused(1)}});
+    Arrears::InSet& arrears = draft.arrears.Of(region, positions.spec.key());
+    taker.record = arrears.record;
+    taker.yielding_samples_s =
+        IsSilent(draft, region) ? taker.samples_s : asked->yielding_samples_s();
+    taker.rests = asked->rests();
     // An older demand would be served twice, or return places that the region has got again.
     const auto change = changes_.find({set, region});
-    taker.in_doubt = IsOld(set, {region, index});
+    taker.in_doubt = arrears.lags = IsOld(set, {region, index});
     if (taker.in_doubt) {
       if (change != changes_.end()) taker.unused = change->second.unused;
     } else if (draft.Return(set, region, asked->returning())) {
@@ -197,24 +233,29 @@ void Lessor::Deal(Draft& draft, std::uint32_t set, const std::vector<Ask>& asks,
       draft.changes[{set, region}] = {ledger_.size() + 1, taker.unused};
     }
   }
-  data::Deal(takers,
-             {positions.free.Within(tiers[0]).count(), positions.free.Within(tiers[1]).count()},
-             {least_s, kLongestLeaseS});
+  const bool others_wait = data::Deal(
+      takers, {positions.free.Within(tiers[0]).count(), positions.free.Within(tiers[1]).count()},
+      {least_s, kLongestLeaseS});
   for (std::size_t at = 0; at < asks.size(); ++at) {
     const data::Taker& taker = takers[at];
     const RegionId region = asks[at].region;
-    draft.is_urgent |=
-        static_cast<double>(taker.unused[0] + taker.unused[1]) < taker.samples_s * least_s / 4;
+    draft.is_urgent |= !taker.rests && static_cast<double>(taker.unused[0] + taker.unused[1]) <
+                                           taker.samples_s * least_s / 4;
     for (std::uint32_t tier = 0; tier < data::kTiers; ++tier) {
       const std::uint64_t due = taker.due.at(tier);
       const std::uint64_t unused = taker.unused.at(tier);
-      if (due < unused) draft.recalls.push_back({region, set, positions.PassesOver(), tier, due});
+      // A hub deals the places of failed work again at once, so its recall must be there before.
+      const bool yields = tier == 0 && others_wait && !taker.is_sound() &&
+                          !positions.LeaseOf(region).Within(tiers[0]).empty();
+      if (due < unused || yields)
+        draft.recalls.push_back({region, set, positions.PassesOver(), tier, due});
       if (due <= unused) continue;
       const data::Ranges places = positions.free.Within(tiers.at(tier)).TakeLowest(due - unused);
       draft.positions.Lease(*draft.entry.add_leased() = LeaseOf(set, region, data::Encode(places)));
       draft.changes[{set, region}] = {ledger_.size() + 1, taker.due};
     }
   }
+  return others_wait;
 }
 
 void Lessor::AddRecalls(RegionId region, proto::Agenda& agenda) const {

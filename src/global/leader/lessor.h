@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "data/dealing.h"
+#include "global/leader/arrears.h"
 #include "global/leader/hub_roster.h"
 #include "ledger/ledger.h"
 
@@ -16,15 +17,16 @@ namespace headwater {
 // A pure state machine that lives for one ballot.
 class Lessor {
  public:
-  Lessor(const Ledger& ledger, const HubRoster& roster, Instant now)
-      : ledger_(ledger), roster_(roster), began_(now) {}
+  // `silence` is T.
+  Lessor(const Ledger& ledger, const HubRoster& roster, Duration silence)
+      : ledger_(ledger), roster_(roster), silence_(silence) {}
 
   // Whether the ledger can be read as far back as this restore needs.
   [[nodiscard]] bool CanRestore(VersionNumber version);
   // Call it whenever a manifest may be proposed, with the one that will be. It may make one, and
   // takes care not to hold up a version if `cut_is_open`.
-  void Amend(std::optional<proto::Manifest>& proposal, const data::Positions& positions,
-             double period_s, bool cut_is_open, Instant now);
+  void Amend(std::optional<proto::Manifest>& proposal, Arrears& arrears, double period_s,
+             bool cut_is_open, Instant now);
 
   void AddRecalls(RegionId region, proto::Agenda& agenda) const;
   // Whether they have changed since this was last asked.
@@ -48,6 +50,8 @@ class Lessor {
   using Changes = std::map<std::pair<std::uint32_t, std::uint32_t>, Change>;  // By set and region.
   struct Draft {
     data::Positions positions;
+    Arrears& arrears;
+    Duration least{};  // Of a lease.
     proto::DataEntry entry;
     Changes changes;
     std::vector<Recall> recalls;
@@ -64,19 +68,21 @@ class Lessor {
   // Whether the process that has the region is heard.
   [[nodiscard]] bool Answers(RegionId region) const;
   // Returns what is asked of each set.
-  std::map<std::uint32_t, std::vector<Ask>> Listen(Draft& draft, Instant now);
+  std::map<std::uint32_t, std::vector<Ask>> Listen(Draft& draft);
   // Whether the region's demand is from before the last change to its lease.
   [[nodiscard]] bool IsOld(std::uint32_t set, const Ask& ask) const;
   void TakeFailures(Draft& draft, std::uint32_t set, const std::vector<Ask>& asks);
-  void Reclaim(Draft& draft, std::uint32_t set, Instant silent_since) const;
-  void Deal(Draft& draft, std::uint32_t set, const std::vector<Ask>& asks, double least_s) const;
+  // Returns as data::Deal does.
+  bool Deal(Draft& draft, std::uint32_t set, const std::vector<Ask>& asks) const;
+  [[nodiscard]] Duration PatienceWith(RegionId region) const;
+  [[nodiscard]] bool IsSilent(const Draft& draft, RegionId region) const;
+  void Reclaim(Draft& draft, std::uint32_t set, bool others_wait) const;
 
   const Ledger& ledger_;
   const HubRoster& roster_;
-  Instant began_;
-  Instant review_at_;
+  Duration silence_;
+  std::optional<Instant> reviewed_at_;
   std::optional<std::uint64_t> first_index_;  // Earlier leaders may have made changes up to it.
-  std::map<RegionId, Instant> answered_at_;
   Changes changes_;
   // By set and region: the places that have gone from there to another region, for a second try.
   std::map<std::uint32_t, std::map<std::uint32_t, data::Ranges>> passed_on_;

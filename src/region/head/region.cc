@@ -59,7 +59,7 @@ Instant Region::Advance(Instant now) {
   FeedModels();
   SeatSites(now);
   RunRounds(now);
-  subleases_.Advance(mail_.book().granted(), now);
+  subleases_.Advance(mail_.book().granted(), rounds_.period(), now);
   return std::min(wake, rounds_.next_wake(now).value_or(Instant::max()));
 }
 
@@ -133,7 +133,7 @@ void Region::OnGranted(std::uint64_t incarnation) {
 void Region::OnJudged(const proto::Judgement& judgement, std::uint64_t parent) {
   mail_.book().Judged(parent);
   model_.Judged(parent + (judgement.applied() ? 1 : 0));
-  subleases_.OnJudged(judgement.delta().sequence(), judgement.applied());
+  subleases_.OnJudged(judgement.delta().sequence());
   mail_.OnJudged(judgement);
 }
 

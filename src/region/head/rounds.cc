@@ -29,6 +29,8 @@ constexpr std::uint64_t kMostCredit = 64;
 // Sites that follow the run's schedule are within about a version of each other.
 constexpr int kMostStepsHeld = 16;
 
+Duration TimeToHang(Duration step) { return std::max(kShortestHang, kStepsUntilHung * step); }
+
 constexpr auto kIsQuarantined = [](const auto& entry) { return entry.second.quarantined; };
 
 }  // namespace
@@ -89,6 +91,7 @@ void Rounds::Pace(SiteId site, Duration step) {
   const auto seat = seats_.find(site);
   if (seat == seats_.end() || step <= Duration::zero()) return;
   seat->second.step = step;
+  seat->second.hung_at = std::min(seat->second.hung_at, advanced_at_ + TimeToHang(step));
   paced_ = true;
 }
 
@@ -153,8 +156,7 @@ Rounds::Effects Rounds::Advance(Instant now) {
     if (!time || *time > now) continue;
     seat.stage = Stage::kCalled;
     seat.called_for = seat.hurried ? round_ : next_round_of(seat);
-    seat.hung_at = now + (seat.step ? std::max(kShortestHang, kStepsUntilHung * *seat.step)
-                                    : kLongestFirstStep);
+    seat.hung_at = now + (seat.step ? TimeToHang(*seat.step) : kLongestFirstStep);
     effects.calls.push_back(site);
   }
   if (ready_to_close(now)) effects.close = Close(now);
@@ -249,6 +251,8 @@ void Rounds::UpdateTypicalStep() {
     if (seat.step) steps.push_back(*seat.step);
   }
   if (!steps.empty()) typical_step_ = LowerMedian(std::move(steps));
+  // A round may close a step early, and that step may have held a compilation.
+  last_deadline_ = std::min(last_deadline_, last_close_ + typical_step_);
 }
 
 // A site that rounds don't wait for would miss twice as many of them, and lose some of its say.

@@ -17,76 +17,40 @@ using data::Ranges;
 constexpr Duration kReviewEvery = 20ms;
 constexpr Duration kReviewEveryForEach = 200us;
 constexpr data::Reach kReach{.least_s = 8, .most_s = 1200};
-constexpr double kStepSecondsIfUnknown = 0.05;
-// A loop that pauses may still hand in the steps that it made before.
-constexpr Duration kLongestPause = 5min;
-// One whose work keeps failing would take a pass's last places again and again. So it stands back
-// for long enough that the others get them.
-constexpr int kFailuresToStandBack = 3;
-constexpr Duration kStandBackFor = 10s;
 // A site with no samples goes on outside the pass once the hub has had no leader for so long,
 constexpr Duration kCutAfter = 3s;
 // or once it has waited for so long, as when the leader doesn't hear the hub.
 constexpr Duration kLongestHunger = 15s;
 
-// Whether the first pass that is not over has no free places, so that others could use a holder's.
-bool RunsOut(const data::SetPositions& set) {
-  return set.free.Within(data::TiersOf(set)[0]).empty();
-}
-
 }  // namespace
 
 Subleases::Subleases(RegionId self, Duration silence, const Roster& roster, const RunView& run,
-                     IsUnsettled is_unsettled, Send send)
+                     Holders::IsUnsettled is_unsettled, Send send)
     : self_(self),
       silence_(silence),
-      roster_(roster),
       run_(run),
-      is_unsettled_(std::move(is_unsettled)),
-      send_(std::move(send)) {}
-
-void Subleases::OnClaim(const RankEntry& rank, const proto::DataClaim& claim, double step_s) {
-  Holder& holder = holders_[rank.hello.session];
-  auto before = std::exchange(holder.holdings, {});
-  if (holder.connection != rank.connection) {
-    holder = {.site = rank.hello.name, .rank = rank.hello.rank, .connection = rank.connection};
-    before.clear();
-  }
-  holder.read = claim.allotments();
-  holder.step_s = step_s;
-  for (const proto::DataClaim::Set& set : claim.sets()) {
-    const auto known = before.extract(set.set().key());
-    Holding& holding = holder.holdings[set.set().key()];
-    if (known) holding = std::move(known.mapped());
-    if (!known || set.asks() != holding.claim.asks()) holding.asked_at = now();
-    holding.claim = set;
-    std::erase_if(holding.added, [&](const auto& added) { return added.first <= holder.read; });
-  }
-}
+      send_(std::move(send)),
+      holders_(silence, roster, std::move(is_unsettled)) {}
 
 void Subleases::OnSettled(const UpdateOutcome& outcome) {
-  for (const UpdateSource& source : outcome.sources) {
-    const auto holder = holders_.find(source.session);
-    if (holder != holders_.end()) holder->second.failures.Note(!outcome.refusal.empty(), now());
-  }
+  holders_.OnSettled(outcome, now());
   data::Trained trained;
   for (const proto::Trained& each : outcome.trained) data::Add(each, trained);
   if (!trained.empty()) data::Add(data::Finished(trained), folded_[outcome.sequence]);
 }
 
-void Subleases::OnJudged(std::uint64_t sequence, bool applied) {
-  failures_.Note(!applied, now());
+void Subleases::OnJudged(std::uint64_t sequence) {
   folded_.erase(folded_.begin(), folded_.upper_bound(sequence));
 }
 
-void Subleases::Advance(bool granted, Instant time) {
+void Subleases::Advance(bool granted, Duration round, Instant time) {
   if (!clock_) clock_.emplace(time, std::max(AwakeClock::kLongestStep, silence_ / 10));
   clock_->Advance(time);
   if (run_.has_leader) in_touch_at_ = now();
   if (!run_.positions || (now() < review_at_ && granted == granted_)) return;
-  review_at_ = now() + kReviewEvery + kReviewEveryForEach * std::ssize(holders_);
+  review_at_ = now() + kReviewEvery + kReviewEveryForEach * std::ssize(holders_.by_session());
   const data::Positions& positions = *run_.positions;
-  NoteAbsences();
+  holders_.Advance(run_.intake == Intake::kAll ? std::optional(round) : std::nullopt, now());
 
   std::map<std::uint64_t, std::vector<Party>> parties;
   for (std::uint32_t number = 0; number < positions.sets().size(); ++number) {
@@ -99,12 +63,14 @@ void Subleases::Advance(bool granted, Instant time) {
     if (!granted_) stores_[number].inherited = set.LeaseOf(self_);
   }
   granted_ = granted;
-  for (auto& [session, holder] : holders_) {
+  for (auto& [session, holder] : holders_.by_session()) {
     for (auto& [key, holding] : holder.holdings) parties[key].push_back({&holder, &holding});
   }
 
   proto::DataDemand demand;
   demand.set_index(positions.index());
+  demand.set_settled(now() >= silence_);
+  demand.set_patience_s(static_cast<std::uint32_t>(ToSeconds(holders_.patience())));
   for (auto& [key, of_set] : parties) {
     const std::optional<std::uint32_t> number = positions.NumberOf(key);
     const auto most = std::ranges::max_element(
@@ -129,44 +95,6 @@ void Subleases::Advance(bool granted, Instant time) {
   demand_ = parties.empty() ? nullptr : std::make_shared<proto::DataDemand>(std::move(demand));
 }
 
-bool Subleases::Waits(const SiteEntry& site) const {
-  bool waits = false;
-  for (const auto& [number, rank] : site.ranks) {
-    const auto holder = holders_.find(rank.hello.session);
-    if (holder == holders_.end() || holder->second.holdings.empty()) continue;
-    bool asks = false;
-    bool has_samples = false;
-    for (const auto& [key, holding] : holder->second.holdings) {
-      if (now() - holding.asked_at > silence_) continue;
-      asks = true;
-      has_samples |= !holding.claim.unused().empty();
-      waits |= holding.hungry_since.has_value();
-    }
-    if (!asks) return false;
-    waits |= !has_samples;
-  }
-  return waits;
-}
-
-void Subleases::NoteAbsences() {
-  for (auto& [session, holder] : holders_) {
-    if (roster_.places().contains(holder.connection)) continue;
-    if (!holder.absent_since) holder.absent_since = now();
-    if (const std::optional<SiteId> id = roster_.Named(holder.site)) {
-      const SiteEntry& site = roster_.sites().at(*id);
-      const auto rank = site.ranks.find(holder.rank);
-      holder.has_ended |=
-          rank == site.ranks.end() ? site.complete() : rank->second.hello.session != session;
-    }
-  }
-  std::erase_if(holders_, [this](const auto& each) {
-    const Holder& holder = each.second;
-    return holder.absent_since && !is_unsettled_(holder.site) &&
-           (holder.has_ended || holder.holdings.empty() ||
-            now() - *holder.absent_since > FromSeconds(2 * kReach.most_s));
-  });
-}
-
 void Subleases::ReviewSet(std::uint32_t number, std::vector<Party>& parties,
                           proto::DataDemand& demand) {
   const data::SetPositions& set = run_.positions->sets()[number];
@@ -174,7 +102,7 @@ void Subleases::ReviewSet(std::uint32_t number, std::vector<Party>& parties,
   Store& store = stores_[number];
   Ranges pool = set.LeaseOf(self_);
   store.returning = pool.Take(store.returning);
-  Account(set, parties, pool);
+  const std::vector<Holding*> silent = Account(set, parties, pool);
   // Before its grant, the hub's ledger may be old. That is better than nothing only in a cut.
   if (now() < silence_ || (!granted_ && now() - in_touch_at_ < kCutAfter)) {
     pool.Remove(store.inherited);
@@ -202,7 +130,7 @@ void Subleases::ReviewSet(std::uint32_t number, std::vector<Party>& parties,
   std::vector<data::Taker> takers;
   takers.reserve(parties.size());
   for (const Party& party : parties) takers.push_back(TakerOf(party, set));
-  PassOn(std::move(failed), parties, takers, asked);
+  PassOn(std::move(failed), parties, asked);
   std::array pools{pool.Within(tiers[0]), pool.Within(tiers[1])};
   data::ByTier unused{pools[0].count(), pools[1].count()};
   for (const data::Taker& taker : takers) {
@@ -211,13 +139,14 @@ void Subleases::ReviewSet(std::uint32_t number, std::vector<Party>& parties,
 
   // What the pool lacks for a recall, all sites give up in the same proportion.
   std::array<double, kTiers> kept{1, 1};
+  bool others_wait = false;
   for (const proto::DataRecall& recall :
        run_.recalls ? std::span(*run_.recalls) : std::span<const proto::DataRecall>()) {
     const std::size_t tier = recall.tier();
-    if (recall.set() != number || recall.passes_over() != set.PassesOver() || tier >= kTiers ||
-        unused.at(tier) <= recall.keep()) {
+    if (recall.set() != number || recall.passes_over() != set.PassesOver() || tier >= kTiers)
       continue;
-    }
+    others_wait |= tier == 0 && recall.keep() == 0;
+    if (unused.at(tier) <= recall.keep()) continue;
     const Ranges places = pools.at(tier).TakeHighest(unused.at(tier) - recall.keep());
     store.returning.Add(places);
     unused.at(tier) -= places.count();
@@ -225,7 +154,11 @@ void Subleases::ReviewSet(std::uint32_t number, std::vector<Party>& parties,
     kept.at(tier) = static_cast<double>(recall.keep()) / static_cast<double>(unused.at(tier));
   }
 
-  data::Deal(takers, {pools[0].count(), pools[1].count()}, kReach);
+  others_wait |= data::Deal(takers, {pools[0].count(), pools[1].count()}, kReach);
+  if (others_wait && set.free.Within(tiers[0]).empty()) {
+    for (Holding* holding : silent) holding->has_forfeited = true;
+  }
+  asked.set_rests(std::ranges::all_of(takers, &data::Taker::rests));
   for (std::size_t at = 0; at < parties.size(); ++at) {
     const data::Taker& taker = takers[at];
     for (std::size_t tier = 0; tier < kTiers && !taker.in_doubt; ++tier) {
@@ -240,6 +173,8 @@ void Subleases::ReviewSet(std::uint32_t number, std::vector<Party>& parties,
         parties[at].revoked.Add(parties[at].unused.Within(tiers.at(tier)).TakeHighest(less));
     }
     asked.set_samples_s(asked.samples_s() + static_cast<float>(taker.samples_s));
+    asked.set_yielding_samples_s(asked.yielding_samples_s() +
+                                 static_cast<float>(taker.yielding_samples_s));
     if (taker.samples_s > 0) asked.set_batches(asked.batches() + taker.batch);
   }
   asked.set_set(number);
@@ -249,9 +184,7 @@ void Subleases::ReviewSet(std::uint32_t number, std::vector<Party>& parties,
 }
 
 // The fault may be one site's own, so each place gets a try at a second one.
-void Subleases::PassOn(Ranges failed, std::vector<Party>& parties,
-                       const std::vector<data::Taker>& takers,
-                       proto::DataDemand::Set& asked) const {
+void Subleases::PassOn(Ranges failed, std::vector<Party>& parties, proto::DataDemand::Set& asked) {
   Ranges seen;
   Ranges twice;
   for (const Party& party : parties) {
@@ -259,16 +192,18 @@ void Subleases::PassOn(Ranges failed, std::vector<Party>& parties,
     twice.Add(failed.Take(own.Within(seen)));
     seen.Add(own);
   }
-  Ranges awaited;  // By a site that stands back.
-  for (std::size_t at = 0; at < parties.size(); ++at) {
-    const proto::DataClaim::Set& claim = parties[at].holding->claim;
-    if (Rests(parties[at]) || !(claim.step_samples() > 0)) continue;
-    asked.set_has_loop(true);
-    const Ranges untried = failed.Without(Ranges(claim.failed()));
-    if (takers[at].samples_s > 0) parties[at].added.Add(failed.Take(untried));
-    awaited.Add(untried);
+  for (const bool yields : {false, true}) {
+    for (Party& party : parties) {
+      const Holding& holding = *party.holding;
+      if (holding.yields != yields || holding.rests || holding.is_silent ||
+          party.holder->is_quarantined || !(holding.claim.step_samples() > 0)) {
+        continue;
+      }
+      asked.set_has_loop(true);
+      party.added.Add(failed.Take(failed.Without(Ranges(holding.claim.failed()))));
+    }
   }
-  *asked.mutable_failed_once() = data::Encode(failed.Without(awaited));
+  *asked.mutable_failed_once() = data::Encode(failed);
   *asked.mutable_failed_twice() = data::Encode(twice);
 }
 
@@ -287,9 +222,10 @@ proto::DataTerms Subleases::TermsOf(std::uint32_t number, bool retries) const {
   return terms;
 }
 
-void Subleases::Account(const data::SetPositions& set, std::vector<Party>& parties, Ranges& pool) {
+std::vector<Holding*> Subleases::Account(const data::SetPositions& set, std::vector<Party>& parties,
+                                         Ranges& pool) {
   const std::uint64_t key = set.spec.key();
-  const data::Span needed = RunsOut(set) ? data::TiersOf(set)[0] : data::Span();
+  std::vector<Holding*> silent;
   for (const auto& [sequence, places] : folded_) {
     if (places.contains(key)) pool.Remove(Ranges(places.at(key)));
   }
@@ -300,61 +236,45 @@ void Subleases::Account(const data::SetPositions& set, std::vector<Party>& parti
     Ranges used(claim.used());
     used.Add(Ranges(claim.barred()));
     // A site that has lost its hub trains on.
-    if (party.holder->absent_since) used.Add(party.unused);
-    if (!Forfeits(party, !used.Within(needed).Within(pool).empty())) {
-      pool.Remove(used);
-    } else if (party.holder->absent_since) {
-      party.holder->holdings.erase(key);
+    if (!party.holder->is_connected) used.Add(party.unused);
+    if (party.holding->has_forfeited) continue;
+    if (party.holding->is_silent) {
+      const Ranges needed = pool.Within(data::TiersOf(set)[0]);
+      if (!needed.Within(used).empty() || !needed.Within(party.unused).empty())
+        silent.push_back(party.holding);
     }
+    pool.Remove(used);
   }
-  std::erase_if(parties, [](const Party& party) { return party.holder->absent_since.has_value(); });
+  std::erase_if(parties, [](const Party& party) { return !party.holder->is_connected; });
   for (Party& party : parties) {
-    const Ranges valid = pool.Take(party.unused);
+    const Ranges valid = party.holding->has_forfeited ? Ranges() : pool.Take(party.unused);
     party.revoked = party.unused.Without(valid);
     // A site may know of a later lease than this ledger has.
     if (!granted_) party.revoked = party.revoked.Within(set.LeaseOf(self_));
     party.unused.Remove(party.revoked);
   }
+  return silent;
 }
 
-bool Subleases::Forfeits(const Party& party, bool is_needed) const {
-  const Holder& holder = *party.holder;
-  if (!is_needed || is_unsettled_(holder.site)) return false;
-  if (holder.absent_since) return now() - *holder.absent_since > 2 * silence_;
-  return now() - party.holding->asked_at > kLongestPause + FromSeconds(10 * holder.step_s);
-}
-
-double Subleases::Holder::StepSeconds() const {
-  return step_s > 0 ? step_s : kStepSecondsIfUnknown;
-}
-
-bool Subleases::Rests(const Party& party) const {
-  return now() - party.holding->asked_at >
-             silence_ + FromSeconds(4 * party.holder->StepSeconds()) ||
-         roster_.places().at(party.holder->connection).site->quarantined;
-}
-
-data::Taker Subleases::TakerOf(const Party& party, const data::SetPositions& set) const {
-  const proto::DataClaim::Set& claim = party.holding->claim;
-  const double step_s = party.holder->StepSeconds();
-  const auto is_failing = [this](const Failures& failures) {
-    return failures.count >= kFailuresToStandBack && now() - failures.last_at < kStandBackFor;
-  };
-  // A loop that pauses keeps its places for as long as there are others.
-  const bool stands_back =
-      Rests(party) || is_failing(failures_) || is_failing(party.holder->failures);
+data::Taker Subleases::TakerOf(const Party& party, const data::SetPositions& set) {
+  const Holding& holding = *party.holding;
+  const double samples_s =
+      holding.has_forfeited ? 0 : holding.claim.step_samples() / party.holder->StepSeconds();
   const auto tiers = data::TiersOf(set);
-  return {.samples_s = stands_back && RunsOut(set) ? 0 : claim.step_samples() / step_s,
-          .batch = std::clamp<std::uint64_t>(claim.batch(), 1, data::kLargestBatch),
+  return {.samples_s = samples_s,
+          .batch = std::clamp<std::uint64_t>(holding.claim.batch(), 1, data::kLargestBatch),
           .unused = {party.unused.Within(tiers[0]).count(), party.unused.Within(tiers[1]).count()},
-          .in_doubt = !party.holding->added.empty()};
+          .in_doubt = !holding.added.empty(),
+          .yielding_samples_s = holding.yields ? samples_s : 0,
+          .rests = holding.rests,
+          .record = holding.record};
 }
 
 void Subleases::Tell(std::uint64_t key, const proto::DataTerms& terms,
                      std::vector<Party>& parties) {
   const std::string terms_bytes = terms.SerializeAsString();
   for (Party& party : parties) {
-    if (party.holder->absent_since) continue;
+    if (!party.holder->is_connected) continue;
     Holding& holding = *party.holding;
     if (party.unused.count() + party.added.count() >= holding.claim.batch() || terms.ending() ||
         holding.claim.step_samples() == 0 || now() - holding.asked_at > silence_) {
@@ -364,7 +284,7 @@ void Subleases::Tell(std::uint64_t key, const proto::DataTerms& terms,
     }
     const bool cut_off =
         holding.hungry_since && now() > silence_ &&
-        (now() - in_touch_at_ > kCutAfter ||
+        (now() - in_touch_at_ > kCutAfter || (holding.has_forfeited && party.holder->away_since) ||
          now() - *holding.hungry_since > kLongestHunger + FromSeconds(run_.period_s));
 
     proto::DataAllotment allotment;
