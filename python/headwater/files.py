@@ -106,7 +106,7 @@ class Files(Supply):
         self._lines_ahead = []
 
     def remains(self) -> bool:
-        self._end_open_step()
+        self._end_last_step()
         if self._lines and self._has_run_out:
             raise self._needs_step()
         self._pass_over_failed()

@@ -101,6 +101,7 @@ class Supply:
         self._has_stepped = self._has_run_out = False  # In that iteration.
         # How many batches the loop had left after a skip, which it may yet call give_back for.
         self._left_by_skip: int | None = None
+        self._had_no_tokens = False  # In a step since the last batch.
         self._has_failed_read = False  # Of which the other ranks don't know.
         self._open()
 
@@ -146,7 +147,7 @@ class Supply:
         return taken if outlook is Outlook.READY else None
 
     def remains(self) -> bool:
-        self._end_open_step()
+        self._end_last_step()
         if self._received and self._has_run_out and not (self._ahead or self.per_step):
             raise self._needs_step()
         if any(each._holds_any() for each in self._kin()):
@@ -201,6 +202,7 @@ class Supply:
         """Comes right before the library's step. A batch with no tokens goes with the next one."""
         with self._lock:
             self._has_stepped, self._left_by_skip = True, None
+            self._had_no_tokens = not has_tokens
             if has_tokens:
                 self._check_step()
                 self._use_received()
@@ -259,6 +261,12 @@ class Supply:
             "the pass can't end, since no step has followed this site's last batches. Step "
             "the optimizer on them, even if they are fewer than usual"
         )
+
+    def _end_last_step(self) -> None:
+        """Batches with no tokens wait for the next step. At the data's end, none comes."""
+        self._end_open_step()
+        if self._had_no_tokens and self._has_run_out:
+            self.on_skipped_step(is_sure=False)
 
     def _end_open_step(self) -> bool:
         """Whether there was one, and it has ended. All ranks must take part."""
@@ -330,6 +338,7 @@ class Supply:
 
     def _note_receiver(self) -> None:
         self._receivers.add(_loops_thread())
+        self._had_no_tokens = False
 
     def _check_step(self) -> None:
         if self._has_failed_read:

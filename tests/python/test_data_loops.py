@@ -66,6 +66,16 @@ def test_gradients_that_are_kept_across_a_give_back_make_recorded_repeats(plain_
 
 
 @pytest.mark.parametrize("make", [batches_of, stream_of])
+def test_a_loop_ends_though_its_last_batch_has_no_tokens(plain_run, make):
+    tally = Tally(plain_run, 120)
+    batches = make(tally)
+    while batches.remain():
+        for batch in batches:
+            tally.train([batch]) if len(tally.trained) < 116 else tally.site.step(0)
+    assert len({*tally.trained}) == 116
+
+
+@pytest.mark.parametrize("make", [batches_of, stream_of])
 def test_a_loop_that_accumulates_batches_of_an_iteration_each_is_told_the_cure(plain_run, make):
     tally = Tally(plain_run, 120)
     batches = make(tally)

@@ -95,10 +95,10 @@ class Optimizers:
         """It grows with each step of any of them."""
         return self._turn
 
-    def after_scaled_step(self, turn_before: int, count: int | None = None) -> None:
-        """If the scaler had only `count` of the optimizers, others may yet train its batches."""
+    def after_scaled_step(self, turn_before: int, had_all: bool = True) -> None:
+        """Unless the scaler had all of the optimizers, others may yet train its batches."""
         if self._turn == turn_before and (follower := _listeners.get(self)):
-            follower.after_skipped_step(count is None or count >= len(self._order))
+            follower.after_skipped_step(had_all)
 
     def listen(self, follower: Follower) -> None:
         _hook_all_optimizers()

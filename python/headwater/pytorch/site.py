@@ -97,6 +97,7 @@ class TorchSite(Site):
         # GradScaler may skip one.
         self._turns: list[bool] = []
         self._lacks_step = False  # The last one was dropped.
+        self._is_editing = False
         self._lacks_edit = False  # The last one isn't in the library's copy.
         self._has_open_work = False  # The library has steps that it hasn't sealed.
         self._last_tokens = 0  # Of the last step that had any.
@@ -173,6 +174,9 @@ class TorchSite(Site):
         Without it, a large one may be taken for a load or for pruning. After the last step, `leave`
         sends the edit. Enter the block on every rank: each waits for the others there.
         """
+        if self._is_editing:
+            yield
+            return
         if self._phase is not Phase.OUTSIDE:  # An edit in an optimizer's step is a part of that.
             yield
             self._lacks_edit = True
@@ -181,7 +185,11 @@ class TorchSite(Site):
             with self._timed(), self._stopping_on_error():
                 is_work = self._agree_on_weights()
                 masked_step = self._zeros.before_edit()
-            yield
+            self._is_editing = True
+            try:
+                yield
+            finally:
+                self._is_editing = False
             with self._timed(), self._stopping_on_error():
                 self._lacks_edit = True
                 self._follow_model()
@@ -769,5 +777,5 @@ def join(
     site.tokens_per_step, site.unit = tokens_per_step, unit
     follow_scalers()
     for each in zero.optimizers:
-        follow_skips(each, optimizers)
+        follow_skips(each, optimizers, is_alone=len(given) == 1)
     return site

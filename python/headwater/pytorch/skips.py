@@ -13,14 +13,14 @@ from headwater.pytorch.optimizers import Optimizers, concerned_by
 _steps: WeakKeyDictionary[GradScaler, dict[Optimizers, list[int]]] = WeakKeyDictionary()
 
 
-def follow_skips(scaling: Any, optimizers: Optimizers) -> None:
+def follow_skips(scaling: Any, optimizers: Optimizers, is_alone: bool = True) -> None:
     """For DeepSpeed's and Megatron's optimizers, which have a scaler of their own."""
     step = scaling.step
 
     @functools.wraps(step)
     def followed(_: object, *given: Any, **named: Any) -> Any:
         turn, found = optimizers.turn, step(*given, **named)
-        optimizers.after_scaled_step(turn)
+        optimizers.after_scaled_step(turn, is_alone)
         return found
 
     scaling.step = MethodType(followed, scaling)  # A scheduler expects a method there.
@@ -48,7 +48,7 @@ def _follow_updates(kind: Any) -> None:
     @functools.wraps(update)
     def followed(scaler: GradScaler, *given: Any, **named: Any) -> Any:
         for each, turns in _steps.pop(scaler, {}).items():
-            each.after_scaled_step(turns[0], len(turns))
+            each.after_scaled_step(turns[0], len(turns) >= len(each.followed))
         return update(scaler, *given, **named)
 
     kind.update = followed

@@ -353,6 +353,7 @@ Status Serve(const MachineArguments& arguments, const Signals& stop) {
     // A failure would have the service start a removed hub again.
     if (!left.ok() && removed()) spdlog::warn("{}", left.error().message);
     if (!left.ok() && !removed()) note(left.error());
+    if (left.ok() && !failed) std::signal(SIGALRM, [](int) { std::_Exit(0); });
     ::alarm(kStopLimitS);
   }
   if (removed()) {

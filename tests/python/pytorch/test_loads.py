@@ -605,6 +605,17 @@ def test_a_mask_in_an_editing_block_lets_no_step_through(plain_run, device):
     assert not exported(plain_run)["w"][~mask.cpu()].any()
 
 
+def test_an_editing_block_may_lie_in_another(plain_run):
+    loop = Climber(plain_run)
+    loop.climb(10)
+    with loop.site.editing():
+        loop.model["w"].data.add_(100 * RATE)
+        with loop.site.editing():
+            loop.model["w"].data.add_(100 * RATE)
+    loop.climb(10)
+    assert_climbed(plain_run, loop.finish()["w"], 220)
+
+
 def test_a_mask_is_seen_though_an_edit_always_follows_it(run, device):
     mask, model = (torch.arange(256) % 5 == 0).to(device), make_model("w", "v").to(device)
     model["w"].data.mul_(mask)

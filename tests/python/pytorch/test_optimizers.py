@@ -1,12 +1,14 @@
 """All of every optimizer's work arrives, and a merge stays merged."""
 
 from copy import deepcopy
+from types import SimpleNamespace
 from unittest.mock import MagicMock
 
 import headwater
 import pytest
 import torch
 from headwater.pytorch.optimizers import Optimizers
+from headwater.pytorch.skips import follow_skips
 from headwater.pytorch.tensors import Inventory
 from local_run import PATIENCE_S, step_until
 from loops import RATE, Climber, assert_climbed, first_weights, make_model
@@ -450,6 +452,18 @@ def test_a_step_of_a_stack_that_names_its_last_tensor_is_no_skip():
     followed.after_scaled_step(turn)
     followed.close()
     follower.after_skipped_step.assert_not_called()
+
+
+def test_one_of_two_engines_that_skips_leaves_its_batch_in_doubt():
+    model, follower = make_model("w", "v"), MagicMock()
+    engines = [SimpleNamespace(step=lambda: None) for _ in model]
+    followed = Optimizers(Inventory(model, (), (), {}, {}), [], last_stepped=model["v"])
+    followed.listen(follower)
+    for given in engines[:1], engines:
+        follow_skips(given[-1], followed, is_alone=len(given) == 1)
+        given[-1].step()
+        follower.after_skipped_step.assert_called_with(len(given) == 1)
+    followed.close()
 
 
 class OwnAdam(optim.Adam):
