@@ -227,6 +227,7 @@ class Machine final : public Hub {
     auto store = disk_.OpenStore(assignment.stripe);
     HW_TRY(store);
     gathering.own.store = *std::move(store);
+    gathering.own.rounds = kept_rounds_;
     const JournalContents& journal = gathering.journal = gathering.own.store->TakeContents();
     if (journal.trust == DiskTrust::kFormatted) DrainMark::Remove(options_.runtime_dir);
     // The first entries only grant incarnations, but a mistake shows before any of them.
@@ -258,7 +259,7 @@ class Machine final : public Hub {
     lobby.reset();
     auto started =
         head ? StartWorker(assignment, std::move(own), *std::move(head))
-             : StartHead(assignment, std::move(own.store), std::move(journal), std::move(links));
+             : StartHead(assignment, std::move(own), std::move(journal), std::move(links));
     gathering_.reset();
     if (!started.ok()) return Fail(started.error());
     {
@@ -305,6 +306,7 @@ class Machine final : public Hub {
 
   void Do(LifeCycle::Listen /*listen*/) {
     if (spare_port_ != nullptr) return;
+    kept_rounds_ = std::make_shared<regional::KeptRounds>();
     auto port = SparePort::Open(options_);
     if (!port.ok()) return Handle(&LifeCycle::OnNotListening, port.error(), Clock::now());
     spare_port_ = *std::move(port);
@@ -355,6 +357,7 @@ class Machine final : public Hub {
   std::unique_ptr<Keeper> keeper_;  // In a region with spares.
   std::unique_ptr<Monitor> monitor_;
   std::optional<Gathering> gathering_;
+  std::shared_ptr<regional::KeptRounds> kept_rounds_ = std::make_shared<regional::KeptRounds>();
   std::unique_ptr<SparePort> spare_port_;
   std::uint64_t disk_failures_ = 0;
   Instant show_files_at_;

@@ -27,9 +27,9 @@ using Frame = proto::PeerFrame;
 // Drives a Head on the control thread, and a HeadLife, which must go on if that thread hangs.
 class RunningHead final : private HubView, public StripeHost {
  public:
-  RunningHead(const Assignment& assignment, std::unique_ptr<Store> store,
+  RunningHead(const Assignment& assignment, Belongings belongings,
               std::unique_ptr<WorkerLinks> links)
-      : StripeHost(assignment, assignment.options.config, {std::move(store)}, this),
+      : StripeHost(assignment, assignment.options.config, std::move(belongings), this),
         links_(std::move(links)) {}
 
   ~RunningHead() override {
@@ -74,7 +74,6 @@ class RunningHead final : private HubView, public StripeHost {
     }
     MindCrew();
     const HeadLife::Facts facts = Facts();
-    had_sites_ = had_sites_ || facts.has_sites;
     std::unique_lock lock(mutex_);
     const HeadLife::Effects effects = life_.OnTick(facts, Clock::now());
     if (effects.aside && region_) region_->SetAside(*effects.aside);
@@ -205,9 +204,10 @@ class RunningHead final : private HubView, public StripeHost {
     SiteService::Options region{.stripe_addresses = {assignment().site_address()},
                                 .send = std::bind_front(&RunningHead::OrderRegion, lines_),
                                 .wake = [this] { Wake(); },
-                                .had_sites = std::exchange(had_sites_, false),
+                                .had_sites = sites().had_sites(),
                                 .fits = options.fits};
     for (const StripeId stripe : workers) {
+      region.had_sites = region.had_sites || links_->worker(stripe).had_sites;
       region.stripe_addresses.push_back(
           options.machines()[links_->worker(stripe).machine].site_address);
     }
@@ -545,8 +545,8 @@ class RunningHead final : private HubView, public StripeHost {
   std::atomic<std::uint64_t> origin_ = 0;
   std::atomic<bool> wants_turn_ = false;
   std::atomic<bool> has_turn_ = false;
-  Lines lines_;             // Of the last shift.
-  bool had_sites_ = false;  // In the last whole shift.
+  Lines lines_;  // Of the last shift.
+
   DrainMark drain_mark_{assignment().options.runtime_dir};
   std::mutex mutex_;                     // For the next four.
   std::unique_ptr<SiteService> region_;  // Null unless the shift has every stripe.
@@ -569,10 +569,10 @@ class RunningHead final : private HubView, public StripeHost {
 
 }  // namespace
 
-Result<std::unique_ptr<StripeHost>> StartHead(const Assignment& assignment,
-                                              std::unique_ptr<Store> store, JournalContents journal,
+Result<std::unique_ptr<StripeHost>> StartHead(const Assignment& assignment, Belongings belongings,
+                                              JournalContents journal,
                                               std::unique_ptr<WorkerLinks> links) {
-  auto head = std::make_unique<RunningHead>(assignment, std::move(store), std::move(links));
+  auto head = std::make_unique<RunningHead>(assignment, std::move(belongings), std::move(links));
   HW_TRY(head->Start(std::move(journal)));
   return std::unique_ptr<StripeHost>(std::move(head));
 }

@@ -11,8 +11,8 @@ namespace headwater {
 
 // Requires gathered links. If the ledger grants the region to another head, its work is over, and
 // so is the assignment's stint.
-Result<std::unique_ptr<StripeHost>> StartHead(const Assignment& assignment,
-                                              std::unique_ptr<Store> store, JournalContents journal,
+Result<std::unique_ptr<StripeHost>> StartHead(const Assignment& assignment, Belongings belongings,
+                                              JournalContents journal,
                                               std::unique_ptr<WorkerLinks> links);
 
 }  // namespace headwater

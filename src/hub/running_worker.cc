@@ -76,6 +76,7 @@ class RunningWorker final : public StripeHost {
     ready.mutable_ready()->set_first_weights(options.first_weights.name);
     ready.mutable_ready()->set_witnessed(WitnessedStamp(options.runtime_dir));
     ready.mutable_ready()->set_witnessed_entries(WitnessedEntries(options.runtime_dir, head_));
+    ready.mutable_ready()->set_had_sites(sites().had_sites());
     link_->Send(ready);
   }
 

@@ -25,7 +25,8 @@ StripeHost::StripeHost(const Assignment& assignment, const ClusterConfig& config
       settings_(config),
       head_view_(head),
       store_(std::move(belongings.store)),
-      kept_(std::move(belongings.model)) {}
+      kept_(std::move(belongings.model)),
+      kept_rounds_(std::move(belongings.rounds)) {}
 
 Status StripeHost::Open() {
   auto first_weights = ReadFirstWeights();
@@ -47,7 +48,8 @@ Status StripeHost::OpenSites() {
           .stripe = assignment_.stripe,
           .send = [this](const proto::RegionReport& report) { Report(report); },
           .wake = [this] { Wake(); },
-          .on_reader = std::bind_front(&ReaderService::Serve, readers_.get())});
+          .on_reader = std::bind_front(&ReaderService::Serve, readers_.get()),
+          .kept = kept_rounds_});
   return sites_->Listen(options.tls, options.site_listen(), assignment().site_address());
 }
 
@@ -114,7 +116,7 @@ Belongings StripeHost::Surrender() {
   Stop();
   if (retired_) stripe_ = std::move(retired_);
   if (stripe_) kept_ = stripe_->TakeModel();
-  return {std::move(store_), std::move(kept_)};
+  return {std::move(store_), std::move(kept_), kept_rounds_};
 }
 
 void StripeHost::SetAddresses(std::vector<std::string> addresses) {

@@ -25,6 +25,7 @@ namespace headwater {
 struct Belongings {
   std::unique_ptr<Store> store;
   std::shared_ptr<KeptModel> model;
+  std::shared_ptr<regional::KeptRounds> rounds;
 };
 
 class StripeHost : private Jobs, private StripeView {
@@ -151,6 +152,7 @@ class StripeHost : private Jobs, private StripeView {
   HubView* const head_view_;
   std::unique_ptr<Store> store_;
   std::shared_ptr<KeptModel> kept_;  // Between two Stripes.
+  const std::shared_ptr<regional::KeptRounds> kept_rounds_;
   std::atomic<bool> closing_ = false;
   std::uint64_t shift_ = 0;  // Only for the control thread.
   std::atomic<Instant> ticked_at_ = Clock::now();

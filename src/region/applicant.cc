@@ -96,12 +96,14 @@ Result<Applicant> ReadHello(const proto::Hello& hello, const Identity& credentia
     applicant.portions_of = {.hub_nonce = hello.portions_of().hub_nonce(),
                              .round = hello.portions_of().round()};
     applicant.held_portions = hello.held_portions();
+    applicant.patched_stripes = hello.patched_stripes();
   }
   if (hello.has_held()) {
     const proto::ModelLabel& held = hello.held();
     if (!std::isfinite(held.progress().steps())) return Refuse("the hello's progress isn't finite");
     applicant.held = {FromProto(held.version()), held.hub_nonce(), held.round(),
-                      FromProto(held.progress())};
+                      FromProto(held.progress()), held.earlier_rounds()};
+    applicant.unlike_stripes = hello.unlike_stripes();
     if (!applicant.newest_seen || applicant.newest_seen->number < held.version().number()) {
       applicant.newest_seen = applicant.held->version;
     }

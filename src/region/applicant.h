@@ -41,6 +41,8 @@ struct Applicant {
   std::uint64_t incarnation = 0;
   std::optional<RegionalLabel> portions_of;
   Portions held_portions;
+  std::uint64_t patched_stripes = 0;
+  std::uint64_t unlike_stripes = 0;
   std::uint64_t launch = 0;
 };
 

@@ -108,6 +108,7 @@ struct RegionView {
   double open_steps = 0;   // Its ClosedDelta::counted_steps so far.
   double open_step_s = 1;  // And the time of each.
   bool held = false;       // See Hold.
+  bool resuming = false;   // A hold waits for a site's model, which may take long.
   // Whether intake is limited or no site trains, and all that was taken has been folded.
   bool at_rest = false;
   bool has_sites = false;

@@ -12,7 +12,7 @@ StripeService::StripeService(const ClusterConfig& config, RegionId self, Options
       stripes_(config.stripes),
       options_(std::move(options)),
       port_(config.silence),
-      runner_(config, options_.stripe, port_, options_.send, options_.wake) {}
+      runner_(config, options_.stripe, port_, options_.send, options_.wake, options_.kept) {}
 
 void StripeService::Stop() {
   port_.Stop();
@@ -24,10 +24,7 @@ Status StripeService::OnOrder(const proto::RegionOrder& order) {
   if (order.has_begin() == begin_.has_value()) {
     return Error{ErrorCode::kInvalid, "the head sent an order out of turn"};
   }
-  if (order.has_begin()) {
-    begin_ = order.begin();
-    return {};
-  }
+  if (order.has_begin()) begin_ = order.begin();
   if (order.has_open()) {
     invited_[order.open().connection()] = order.open();
     return Pair(order.open().connection());

@@ -27,6 +27,8 @@ class StripeService final : public SiteConnection::Owner {
     std::function<void()> wake;
     // Gets a client whose hello says that it only reads, on its channel's executor.
     std::function<void(std::shared_ptr<Channel>)> on_reader;
+    // Of this machine's earlier services, which must have stopped, and for its later ones.
+    std::shared_ptr<KeptRounds> kept;
   };
 
   StripeService(const ClusterConfig& config, RegionId self, Options options);
@@ -52,6 +54,8 @@ class StripeService final : public SiteConnection::Owner {
   }
 
   [[nodiscard]] RegionalStripe& vectors() { return runner_; }
+  // As in proto::PeerFrame::Ready.
+  [[nodiscard]] bool had_sites() const { return runner_.had_sites(); }
   [[nodiscard]] std::uint16_t port() const { return port_.number(); }
 
  private:

@@ -28,7 +28,11 @@ struct RegionalLabel {
   std::uint64_t hub_nonce = 0;
   std::uint64_t round = 0;
   Progress progress;
+  std::uint64_t earlier_rounds = 0;
 };
+
+// A hub keeps the differences of so many rounds, for ranks that are behind.
+inline constexpr std::size_t kKeptDifferences = 6;
 
 // One frame's encoded runs, which lie one after another in `body`.
 struct EncodedChunk {

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -394,6 +395,36 @@ def test_a_head_with_spares_votes_in_a_bare_majority_once_it_is_vouched_for(make
     cluster.waits_for("headwater vouch")
     assert "majority" in output("vouch", cluster.folder, "--region=north")
     cluster.advance("north")
+
+
+def site_bytes(cluster, stripe):
+    """What the stripe's open connections to sites have carried, both ways."""
+    port = cluster.site_addresses("north")[stripe].split(":")[1]
+    sockets = subprocess.check_output(["ss", "-Htin", f"sport = :{port}"], text=True)
+    return sum(map(int, re.findall(r"bytes_(?:acked|received):(\d+)", sockets)))
+
+
+def test_only_the_stripe_of_a_lost_machine_moves_between_a_site_and_its_hub(make, monkeypatch):
+    cluster = make(3, 0, regions=["north"])
+    cluster.serve_all()
+    weights = {"w": np.random.default_rng(0).standard_normal(600_000, np.float32)}
+    stripe_bytes = weights["w"].nbytes / 3
+    hub = ",".join(cluster.site_addresses("north"))
+    credentials = cluster.issue("oslo", "north")
+    monkeypatch.setenv("HEADWATER_RECORD", str(cluster.root / "oslo.jsonl"))
+
+    def shifts():
+        return {model["hub_nonce"] for model in cluster.events("oslo", "model")}
+
+    with headwater.ArraySite(weights, hub, credentials=credentials, name="oslo"):
+        for lost, how in (2, signal.SIGKILL), (0, signal.SIGKILL), (1, signal.SIGTERM):
+            before = eventually(shifts)
+            cluster.signal(lost, how)
+            cluster.process(lost).wait(120)
+            cluster.serve("north", lost)
+            eventually(lambda before=before: shifts() > before)
+            moved = [round(site_bytes(cluster, stripe) / stripe_bytes) for stripe in range(3)]
+            assert moved == [stripe == lost for stripe in range(3)]
 
 
 def delete_copies(cluster, stripe):

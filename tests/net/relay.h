@@ -51,8 +51,9 @@ class Relay {
   void StallAt(std::size_t bytes) { stall_at_ = bytes; }
   void Resume() { StallAt(SIZE_MAX); }
   [[nodiscard]] bool stalled() const { return uploaded_ >= stall_at_; }
-  // The bytes that have gone to the target.
+  // The bytes that have gone to the target, and come from it.
   [[nodiscard]] std::size_t uploaded() const { return uploaded_; }
+  [[nodiscard]] std::size_t downloaded() const { return downloaded_; }
 
  private:
   using Socket = std::shared_ptr<asio::ip::tcp::socket>;
@@ -87,7 +88,7 @@ class Relay {
       bytes.resize(size);
       if (tamper) std::exchange(tamper, nullptr)(bytes);
       co_await asio::async_write(*to, asio::buffer(bytes), token);
-      if (is_up) uploaded_ += size;
+      (is_up ? uploaded_ : downloaded_) += size;
       co_await Wait(timer, is_up ? pause_ + upload_pause_ : pause_);
     }
     to->close(error);
@@ -103,6 +104,7 @@ class Relay {
   Tamper tamper_;
   std::atomic<bool> muted_ = false;
   std::atomic<std::size_t> uploaded_ = 0;
+  std::atomic<std::size_t> downloaded_ = 0;
   std::atomic<std::size_t> stall_at_ = SIZE_MAX;
   std::thread thread_;
 };

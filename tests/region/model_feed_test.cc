@@ -28,31 +28,6 @@ TEST(ModelFeed, MembersAreRepeatedOnlyAfterAChange) {
   EXPECT_THAT(names, ElementsAre(2, 0, 1));
 }
 
-TEST(ModelFeed, AfterARestartOnlyRanksWithoutTheGivenModelFetchIt) {
-  const auto earlier = [](std::uint64_t round) {
-    return RegionalLabel{.hub_nonce = kNonce + 1, .round = round};
-  };
-  // Sessions 1 and 2 gave it. Returns those that are told that they hold it.
-  const auto holders = [&](std::uint64_t second_givers_round) {
-    ModelFeed feed;
-    feed.Publish({.label = {.hub_nonce = kNonce, .round = 1}}, {});
-    feed.GivenBy({{1, earlier(7)}, {2, earlier(second_givers_round)}});
-    feed.Subscribe(1, {.session = 1, .held = earlier(7)});
-    feed.Subscribe(2, {.session = 2, .held = earlier(second_givers_round)});
-    feed.Subscribe(3, {.session = 3, .held = earlier(7)});
-    feed.Subscribe(4, {.session = 4, .held = earlier(6)});
-    feed.Subscribe(5, {.session = 5, .held = RegionalLabel{.hub_nonce = 1, .round = 7}});
-    std::vector<ConnectionId> told;
-    for (const auto& [to, header] : feed.Advance().transfers) {
-      EXPECT_EQ(header.kind(), proto::Model::OWN);
-      told.push_back(to);
-    }
-    return told;
-  };
-  EXPECT_THAT(holders(7), ElementsAre(1, 2, 3));
-  EXPECT_THAT(holders(6), ElementsAre(1, 2));
-}
-
 TEST(ModelFeed, JoinsAreLimitedBySitesAndNotByRanks) {
   ModelFeed feed;
   feed.Publish({.label = {.hub_nonce = kNonce, .round = 1}}, {});
@@ -114,7 +89,7 @@ class SlowJoin : public testing::Test {
     for (int turn = 0; turn < 200 && fetched < most && !held.all(); ++turn) {
       const ModelFeed::Effects effects = feed.Advance();
       if (effects.copy) feed.Copied(round);
-      for (const auto& [to, header] : effects.transfers) {
+      for (const auto& [to, header, as_greeted] : effects.transfers) {
         EXPECT_EQ(header.held_portions(), held.to_ulong());
         held_round = header.label().round();
         feed.Sent(connection);
@@ -148,7 +123,7 @@ TEST_F(SlowJoin, EndsEvenIfEachTransferOutlastsTheKeptDifferences) {
   for (int turn = 0; turn < 100 && !feed.has_model(1); ++turn) {
     const ModelFeed::Effects effects = feed.Advance();
     if (effects.copy) feed.Copied(round);
-    for (const auto& [to, header] : effects.transfers) {
+    for (const auto& [to, header, as_greeted] : effects.transfers) {
       portions.push_back(header.portions());
       for (std::size_t passed = 0; passed <= ModelFeed::kDifferences; ++passed) Publish();
       feed.Sent(to);
@@ -173,7 +148,7 @@ TEST_F(SlowJoin, CatchesUpOnANearlyFullLink) {
     if (tick == sent_at) feed.Sent(1);
     const ModelFeed::Effects effects = feed.Advance();
     if (effects.copy) feed.Copied(round);
-    for (const auto& [to, header] : effects.transfers) {
+    for (const auto& [to, header, as_greeted] : effects.transfers) {
       const bool whole = header.kind() == proto::Model::WHOLE;
       const int ticks = whole ? kWhole / static_cast<int>(header.portions()) : kDifference;
       sent_at = std::max(tick, 20 * kRound) + ticks;

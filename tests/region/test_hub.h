@@ -84,6 +84,13 @@ class TestHub {
   }
 
   void Restart(bool had_sites = false) {
+    kept_.clear();
+    while (kept_.size() < stripes()) kept_.push_back(std::make_shared<KeptRounds>());
+    BeginShift(had_sites);
+  }
+
+  // Its stripes go on with what they have kept.
+  void BeginShift(bool had_sites) {
     Stop();
     link_.emplace(1);
     const TlsContext tls = authority_.Issue(Role::kHub, "oslo");
@@ -99,14 +106,15 @@ class TestHub {
         const auto take = [=, this] { EXPECT_TRUE(head_->OnReport(stripe, report).ok()); };
         stripe == 0 ? take() : asio::post(*link_, take);
       };
-      StripeService& service =
-          stripes_.emplace_back(config_, 0, StripeService::Options{stripe, send, wake, on_reader});
+      StripeService& service = stripes_.emplace_back(
+          config_, 0, StripeService::Options{stripe, send, wake, on_reader, kept_[stripe]});
       const std::string machine = addresses_[stripe].ends_with(":0") ? "" : addresses_[stripe];
       ASSERT_TRUE(service.Listen(tls, addresses_[stripe], machine).ok());
       addresses_[stripe] = "127.0.0.1:" + std::to_string(service.port());
       if (stripe != 0) service.Serve();
     }
     const auto send = [this](StripeId stripe, const proto::RegionOrder& order) {
+      if (order.has_begin()) nonce_ = order.begin().hub_nonce();
       asio::post(*link_, [=, this] { EXPECT_TRUE(worker(stripe).OnOrder(order).ok()); });
     };
     head_ = SiteService::Start(config_, 0, stripes_.front(),
@@ -122,6 +130,10 @@ class TestHub {
     return resume;
   }
 
+  // Only while it is stopped.
+  KeptRounds& kept(StripeId stripe) { return *kept_.at(stripe); }
+  // Known only with several stripes.
+  [[nodiscard]] std::uint64_t nonce() const { return nonce_; }
   SiteService* operator->() { return head_.get(); }
   StripeService& worker(StripeId stripe) { return stripes_.at(stripe); }
   [[nodiscard]] std::uint32_t stripes() const { return config_.stripes; }
@@ -235,6 +247,8 @@ class TestHub {
   TestAuthority authority_;
   ClusterConfig config_;
   std::vector<std::string> addresses_;
+  std::vector<std::shared_ptr<KeptRounds>> kept_;
+  std::uint64_t nonce_ = 0;
   std::optional<asio::thread_pool> link_;  // Carries all orders and reports.
   std::unique_ptr<SiteService> head_;
   std::deque<StripeService> stripes_;

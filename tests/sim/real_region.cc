@@ -125,6 +125,11 @@ void RealRegion::Obey(SimStripe& stripe, const proto::RegionOrder& order) {
   } else if (order.has_expect()) {
     for (const ConnectionId id : order.expect().connections()) {
       stripe.ranks.at(id).expected = order.expect().update();
+      // These stripes keep no P, and a wire takes a rank's upload to all of them.
+      if (!order.expect().has_resumes() || stripe.id != 0 || !connections_.contains(id)) continue;
+      proto::ToSite ask;
+      ask.mutable_ask();
+      Send(id, std::move(ask));
     }
   } else if (order.has_close()) {
     stripe.ranks.erase(order.close());

@@ -33,8 +33,8 @@ class Arithmetic {
   virtual void AddToModel(const std::shared_ptr<const CodedVector>& difference) = 0;
   // P = model, and `model`, which is lossless, becomes what P has changed by.
   virtual void ReplaceModel(CodedVector& model) = 0;
-  // copy = P, with zeros for the values that aren't held here.
-  virtual void CopyModel(CodedVector& copy) = 0;
+  // copy = P in these runs, with zeros for the values that aren't held here.
+  virtual void CopyModel(const Range& runs, CodedVector& copy) = 0;
   // update = Q(x - P + known), with zeros likewise. For buffers it has a snapshot, as in
   // numeric/buffer_writes.h. `hurry` if the loop waits for it.
   virtual void Seal(const Changes& known, bool hurry, CodedVector& update) = 0;

@@ -5,6 +5,7 @@
 
 #include "base/runs.h"
 #include "numeric/buffer_writes.h"
+#include "numeric/held_digest.h"
 #include "numeric/tiles.h"
 
 namespace headwater {
@@ -48,6 +49,20 @@ void CodedVector::Apply(std::size_t index, std::span<float> model) const {
   const TileScratch writes(model.size());
   AddDecoded(run(index), 1, *writes);
   ApplyWrites(*writes, model);
+}
+
+void CodedVector::Add(const CodedVector& difference, const Range& runs) {
+  for (std::size_t index = runs.first; index < runs.end(); ++index) {
+    const TileScratch sum(runs_[index].count);
+    AddDecoded(run(index), 1, *sum);
+    difference.Apply(index, *sum);
+    Set(index, *sum);
+  }
+}
+
+Digest CodedVector::DigestOf(const Range& runs, const Share& held) const {
+  return DigestOfHeld(held, runs.Of(runs_),
+                      ByteView(bytes_).subspan(offsets_[runs.first], BytesOf(runs)));
 }
 
 void CodedVector::Set(std::size_t index, std::span<float> values) {

@@ -41,6 +41,9 @@ class CodedVector {
 
   // For a model's difference: adds a run of parameters to `model`, or writes one of buffers.
   void Apply(std::size_t index, std::span<float> model) const;
+  // These two are for some runs of a lossless model. The second is DigestOfHeld.
+  void Add(const CodedVector& difference, const Range& runs);
+  [[nodiscard]] Digest DigestOf(const Range& runs, const Share& held) const;
 
   // Uses up `values`.
   void Set(std::size_t index, std::span<float> values);

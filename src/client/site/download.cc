@@ -2,14 +2,14 @@
 
 #include <algorithm>
 
+#include "base/convert.h"
 #include "base/try.h"
-#include "numeric/tiles.h"
 
 namespace headwater {
 
 Download::Download(proto::Model header, std::shared_ptr<CodedVector> codes,
-                   std::span<const Range> parts)
-    : header_(std::move(header)), codes_(std::move(codes)) {
+                   std::span<const Range> parts, std::shared_ptr<Patch> patch)
+    : header_(std::move(header)), codes_(std::move(codes)), patch_(std::move(patch)) {
   for (const Range& values : parts) parts_.push_back({codes_->RunsIn(values)});
   parts_.front().state = State::kBegun;
 }
@@ -27,8 +27,19 @@ Status Download::Put(std::size_t part, const proto::Chunk& chunk, ByteView body)
   if (parts_[part].state != State::kBegun) {
     return Error{ErrorCode::kCorrupt, "the hub sent a chunk out of turn"};
   }
-  HW_TRY(codes_->PutChunk(parts_[part].runs_left, chunk, body));
-  done_bytes_ += body.size();
+  if (patch_ && chunk.patch_bits() != 0) return patch_->PutDifference(part, chunk, body);
+  Range& left = parts_[part].runs_left;
+  const Range runs{left.first, static_cast<std::uint64_t>(chunk.runs_size())};
+  if (patch_ && chunk.has_digest()) {
+    if (runs.count > left.count || (chunk.last() && runs.count < left.count)) {
+      return Error{ErrorCode::kCorrupt, "a digest isn't of the runs that were due"};
+    }
+    patch_->PutDigest(part, runs, FromProto(chunk.digest()));
+    left = {runs.end(), left.count - runs.count};
+  } else {
+    HW_TRY(codes_->PutChunk(left, chunk, body));
+  }
+  done_bytes_ += codes_->BytesOf(runs);
   if (chunk.last()) parts_[part].state = State::kDone;
   return {};
 }
@@ -37,9 +48,9 @@ bool Download::complete() const {
   return std::ranges::all_of(parts_, [](const Part& part) { return part.state == State::kDone; });
 }
 
-PartialModel::PartialModel(std::shared_ptr<CodedVector> codes, std::vector<Range> stripes,
+PartialModel::PartialModel(std::shared_ptr<CodedVector> codes, StripeParts parts,
                            std::uint32_t portions)
-    : codes_(std::move(codes)), stripes_(std::move(stripes)), portions_(portions) {}
+    : codes_(std::move(codes)), parts_(std::move(parts)), portions_(portions) {}
 
 bool PartialModel::Fits(const proto::Model& header) const {
   const bool whole = header.kind() == proto::Model::WHOLE;
@@ -51,10 +62,16 @@ bool PartialModel::Fits(const proto::Model& header) const {
                           header.label().round() == label_.round() + (whole ? 0 : 1));
 }
 
+bool PartialModel::Admits(std::size_t part, const proto::Chunk& chunk) {
+  const bool is_patch = chunk.patch_bits() != 0 || chunk.has_digest();
+  if (is_patch && held_.none()) patched_ |= BitOf(part);
+  return is_patch == ((patched_ & BitOf(part)) != 0);
+}
+
 std::vector<Range> PartialModel::ValuesOf(std::uint32_t portion) const {
   std::vector<Range> values;
-  values.reserve(stripes_.size());
-  for (const Range& stripe : stripes_) values.push_back(PortionOf(stripe, portion, portions_));
+  values.reserve(parts_.values.size());
+  for (const Range& stripe : parts_.values) values.push_back(PortionOf(stripe, portion, portions_));
   return values;
 }
 
@@ -68,19 +85,14 @@ void PartialModel::Note(const Download& download) {
 void PartialModel::Describe(proto::Hello& hello) const {
   *hello.mutable_portions_of() = label_;
   hello.set_held_portions(static_cast<std::uint32_t>(held_.to_ulong()));
+  hello.set_patched_stripes(patched_);
 }
 
 void PartialModel::Add(const CodedVector& difference) const {
-  for (std::uint32_t portion = 0; portion < portions_; ++portion) {
-    if (!held_[portion]) continue;
-    for (const Range& values : ValuesOf(portion)) {
-      const Range runs = codes_->RunsIn(values);
-      for (std::size_t index = runs.first; index < runs.end(); ++index) {
-        const TileScratch sum(codes_->run(index).size() / sizeof(float));
-        AddDecoded(codes_->run(index), 1, *sum);
-        difference.Apply(index, *sum);
-        codes_->Set(index, *sum);
-      }
+  for (std::size_t part = 0; part < parts_.values.size(); ++part) {
+    for (std::uint32_t portion = 0; portion < portions_; ++portion) {
+      if (!held_[portion] && (patched_ & BitOf(part)) == 0) continue;
+      codes_->Add(difference, codes_->RunsIn(PortionOf(parts_.values[part], portion, portions_)));
     }
   }
 }

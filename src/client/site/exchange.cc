@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+
 #include "base/convert.h"
 #include "base/try.h"
 #include "numeric/thin_models.h"
@@ -123,6 +125,7 @@ void Exchange::OnLastWorkSealed() {
 proto::Hello Exchange::Hello() {
   proto::Hello hello = With([](const View& view) { return view.session.Hello(); });
   if (partial_) partial_->Describe(hello);
+  hello.set_unlike_stripes(unlike_stripes_);
   return hello;
 }
 
@@ -163,7 +166,7 @@ Status Exchange::Dispatch(std::size_t part, const proto::ToSite& frame, ByteView
       Update([&](Session& session) { session.OnConstants(frame.constants()); });
       return {};
     case proto::ToSite::kAsk:
-      return OnAsk(frame.ask());
+      return OnAsk(part, frame.ask());
     case proto::ToSite::kModel:
       return part == 0 ? OnModel(frame.model()) : download_->Begin(part, frame.model());
     case proto::ToSite::kChunk:
@@ -215,14 +218,14 @@ Status Exchange::Dispatch(std::size_t part, const proto::ToSite& frame, ByteView
 }
 
 void Exchange::OnSent(std::uint64_t done_bytes, std::uint64_t total_bytes) {
-  if (!giving_) return;
-  if (events_.on_transfer) events_.on_transfer(done_bytes, total_bytes);
-  giving_ = done_bytes < total_bytes;
+  if (giving_ && events_.on_transfer) events_.on_transfer(done_bytes, total_bytes);
 }
 
 void Exchange::OnDisconnect(const Error& error, bool for_good) {
   download_.reset();
   giving_ = false;
+  asked_parts_.clear();
+  gift_.reset();
   Update([&](Session& session) {
     session.OnDisconnect();
     if (for_good) refusal_ = {error.code, error.message + weights_.NameWhatWasNotFinite()};
@@ -253,12 +256,15 @@ void Exchange::OnConnected() {
   Log(false, "connected to the hub at " + link_.address());
 }
 
-Status Exchange::OnAsk(const proto::Ask& ask) {
+Status Exchange::OnAsk(std::size_t part, const proto::Ask& ask) {
   Result<proto::Gift> gift = With([&](const View& view) { return view.session.Gift(ask); });
   if (!gift.ok()) return gift.error();
-  if (std::exchange(giving_, true)) return OutOfTurn();
-  Log(false, ask.first_weights() ? "giving this site's weights to the hub, to start the run"
-                                 : "giving the regional model back to the restarted hub");
+  if (!asked_parts_.insert(part).second) return OutOfTurn();
+  if (!std::exchange(giving_, true)) {
+    Log(false, ask.first_weights() ? "giving this site's weights to the hub, to start the run"
+                                   : "giving the hub what it has lost of the regional model");
+  }
+  if (!ask.first_weights()) return GivePart(part, ask.given_runs());
   proto::FromSite frame;
   *frame.mutable_gift() = std::move(*gift);
   asio::post(worker_, [this, frame, connection = link_.connections()] {
@@ -266,6 +272,21 @@ Status Exchange::OnAsk(const proto::Ask& ask) {
       if (connection != link_.connections()) return;
       link_.Send(frame);
       link_.SendChunks(codes);
+    });
+  });
+  return {};
+}
+
+Status Exchange::GivePart(std::size_t part, std::uint64_t given_runs) {
+  std::shared_ptr<CodedVector> codes = gift_.lock();
+  if (!codes) gift_ = codes = weights_.RoomForModel(kLossless);
+  const Range all = codes->RunsIn(parts().values[part]);
+  if (given_runs > all.count) return OutOfTurn();
+  const Range runs{all.first + given_runs, all.count - given_runs};
+  asio::post(worker_, [this, part, runs, codes, connection = link_.connections()] {
+    weights_.CopyModel(runs, *codes);
+    link_.Post([this, part, runs, codes, connection] {
+      if (connection == link_.connections()) link_.SendPart(part, codes, runs);
     });
   });
   return {};
@@ -279,8 +300,7 @@ Status Exchange::OnModel(const proto::Model& model) {
   if (model.held_portions() == 0) {
     partial_.reset();
     if (whole)
-      partial_.emplace(weights_.RoomForModel(kLossless), parts().values,
-                       std::max(1U, model.portions()));
+      partial_.emplace(weights_.RoomForModel(kLossless), parts(), std::max(1U, model.portions()));
   }
   if (partial_ ? !partial_->Fits(model) : model.held_portions() != 0) {
     partial_.reset();
@@ -291,7 +311,8 @@ Status Exchange::OnModel(const proto::Model& model) {
     return {};
   }
   if (whole) {
-    download_.emplace(model, partial_->codes(), partial_->ValuesOf(model.portion()));
+    download_.emplace(model, partial_->codes(), partial_->ValuesOf(model.portion()),
+                      std::make_shared<Patch>(weights_, model.held_portions() == 0));
   } else {
     const auto bits = With([](const View& view) { return view.session.model_bits(); });
     download_.emplace(
@@ -303,13 +324,50 @@ Status Exchange::OnModel(const proto::Model& model) {
 
 Status Exchange::OnChunk(std::size_t part, const proto::Chunk& chunk, ByteView body) {
   if (!download_) return OutOfTurn();
+  const bool whole = download_->header().kind() == proto::Model::WHOLE;
+  if (whole && !partial_.value().Admits(part, chunk)) return OutOfTurn();
   HW_TRY(download_->Put(part, chunk, body));
-  if (download_->header().kind() == proto::Model::WHOLE && events_.on_transfer) {
+  if (whole && events_.on_transfer) {
     events_.on_transfer(partial_.value().done_bytes() + download_->done_bytes(),
                         download_->codes()->bytes());
   }
-  if (download_->complete()) OnDownloaded(*std::exchange(download_, std::nullopt));
+  if (!download_->complete()) return {};
+  if (whole && !download_->patch()->empty()) {
+    OnPatched();
+  } else {
+    OnDownloaded(*std::exchange(download_, std::nullopt));
+  }
   return {};
+}
+
+// The last portion counts only once the worker has compared the digests of all.
+void Exchange::OnPatched() {
+  const bool last = partial_.value().lacks_only_one();
+  asio::post(worker_, [this, last, held = *partial_, patch = download_.value().patch(),
+                       connection = link_.connections()] {
+    held.Apply(*patch);
+    if (!last) return;
+    link_.Post([this, connection] {
+      if (connection == link_.connections() && download_) OnChecked();
+    });
+  });
+  if (!last) OnDownloaded(std::exchange(download_, std::nullopt).value());
+}
+
+void Exchange::OnChecked() {
+  const std::uint64_t unlike = partial_.value().unlike_stripes();
+  if (unlike == 0) {
+    OnDownloaded(std::exchange(download_, std::nullopt).value());
+    return link_.WakeReaders();
+  }
+  const std::string finding = fmt::format(
+      "this site's copy of the regional model differs from that of the hub's stripe {}, so it "
+      "fetches the hub's; check the memory of both machines",
+      std::countr_zero(unlike));
+  Log(true, finding);
+  unlike_stripes_ |= unlike;
+  partial_.reset();
+  link_.DialAgain(finding);
 }
 
 void Exchange::OnDownloaded(const Download& download) {
@@ -337,6 +395,7 @@ void Exchange::Take(const proto::Model& model, std::shared_ptr<CodedVector> code
   const std::uint64_t settled = Update([&](Session& session) { return session.OnModel(model); });
   if (settled >= newest_update_number_) newest_update_.reset();
   complaints_.clear();
+  unlike_stripes_ = 0;
   if (events_.on_model) {
     events_.on_model(version, model.label().hub_nonce(), model.label().round(), members_);
   }
@@ -365,6 +424,7 @@ Status Exchange::OnCredit(const proto::Credit& credit) {
   if (!send.ok()) return send.error();
   if (!*send) return {};
   if (!newest_update_) return OutOfTurn();
+  giving_ = false;
   link_.SendChunks(newest_update_);
   return {};
 }

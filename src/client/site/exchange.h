@@ -7,6 +7,7 @@
 #include <future>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "client/site/download.h"
 #include "client/site/hub_link.h"
@@ -76,9 +77,12 @@ class Exchange final : private HubLink::Handler {
 
   Status Dispatch(std::size_t part, const proto::ToSite& frame, ByteView body);
   Status OnWelcome(const proto::Welcome& welcome);
-  Status OnAsk(const proto::Ask& ask);
+  Status OnAsk(std::size_t part, const proto::Ask& ask);
+  Status GivePart(std::size_t part, std::uint64_t given_runs);
   Status OnModel(const proto::Model& model);
   Status OnChunk(std::size_t part, const proto::Chunk& chunk, ByteView body);
+  void OnPatched();
+  void OnChecked();
   void OnDownloaded(const Download& download);
   // Runs a pass over a model on the worker.
   void Queue(std::function<void()> pass);
@@ -119,6 +123,9 @@ class Exchange final : private HubLink::Handler {
   // The link's thread alone uses these.
   std::optional<Download> download_;
   std::optional<PartialModel> partial_;
+  std::uint64_t unlike_stripes_ = 0;   // As in proto::Hello.
+  std::set<std::size_t> asked_parts_;  // On this connection. Their gifts share one vector.
+  std::weak_ptr<CodedVector> gift_;
   std::shared_ptr<const CodedVector> newest_update_;  // Until a model settles it.
   std::uint64_t newest_update_number_ = 0;
   bool connected_ = false;

@@ -61,9 +61,10 @@ void HostArithmetic::ReplaceModel(CodedVector& model) {
   });
 }
 
-void HostArithmetic::CopyModel(CodedVector& copy) {
+void HostArithmetic::CopyModel(const Range& runs, CodedVector& copy) {
   AddWaiting();
-  ForEach(copy.runs(), /*hurry=*/true, [&](std::size_t index) {
+  ForEach(runs.count, /*hurry=*/true, [&](std::size_t at) {
+    const std::size_t index = runs.first + at;
     const TileScratch values(copy.range(index).Of(model_));
     tensors_.ZeroOthers(copy.range(index), *values);
     EncodeRun(index, *values, copy);

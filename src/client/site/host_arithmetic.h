@@ -19,7 +19,7 @@ class HostArithmetic : public Arithmetic {
   [[nodiscard]] std::optional<Digest> DigestOfModel(const Layout& layout) const override;
   void AddToModel(const std::shared_ptr<const CodedVector>& difference) override;
   void ReplaceModel(CodedVector& model) override;
-  void CopyModel(CodedVector& copy) override;
+  void CopyModel(const Range& runs, CodedVector& copy) override;
   void Seal(const Changes& known, bool hurry, CodedVector& update) override;
   void BeginSeal(Codec codec, std::span<const float> growth) override;
   void Merge(const Changes& changes, std::span<const float> growth) override;

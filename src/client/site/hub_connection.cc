@@ -30,12 +30,13 @@ constexpr const char* kUnanswered =
     "it hung up without an answer, as it does while it lacks a stripe. If that lasts, check "
     "`headwater status`, and that this is its site_address, not its hub_address";
 
-struct Upload {
+}  // namespace
+
+struct HubConnection::Upload {
   std::shared_ptr<const CodedVector> vector;
+  std::uint64_t bytes = 0;
   std::uint64_t done_bytes = 0;
 };
-
-}  // namespace
 
 class HubConnection::Lane final : public FrameLoop<proto::ToSite, proto::FromSite> {
  public:
@@ -52,9 +53,9 @@ class HubConnection::Lane final : public FrameLoop<proto::ToSite, proto::FromSit
     Bound();
   }
 
-  void Send(const std::shared_ptr<Upload>& upload) {
+  void Send(const std::shared_ptr<Upload>& upload, std::optional<Range> only = std::nullopt) {
     const CodedVector& codes = *upload->vector;
-    const Range runs = codes.RunsIn(hub_->handler_.parts().values[part_]);
+    const Range runs = only.value_or(codes.RunsIn(hub_->handler_.parts().values[part_]));
     // The control connection's messages must not wait, and would count as a part of its upload.
     if (part_ != 0) {
       LimitSending(socket(), hub_->pacer_.RateFor(codes.BytesOf(runs), codes.bytes()));
@@ -117,7 +118,7 @@ class HubConnection::Lane final : public FrameLoop<proto::ToSite, proto::FromSit
     if (!frame.header.has_chunk()) co_return;
     Upload& upload = *uploads_.front().upload;
     upload.done_bytes += frame.body.size();
-    hub_->handler_.OnSent(upload.done_bytes, upload.vector->bytes());
+    hub_->handler_.OnSent(upload.done_bytes, upload.bytes);
     if (frame.header.chunk().last()) uploads_.pop_front();
     // A socket that never fills would keep the other parts, and the heartbeats, waiting.
     co_await asio::post(executor(), asio::use_awaitable);
@@ -183,9 +184,20 @@ void HubConnection::SendChunks(std::shared_ptr<const CodedVector> vector) {
     pacer_.OnUploaded(upload_bytes_, upload_took_);
   upload_took_ = {};
   upload_bytes_ = vector->bytes();
-  const auto upload = std::make_shared<Upload>(Upload{std::move(vector)});
+  const auto upload = std::make_shared<Upload>(Upload{std::move(vector), upload_bytes_});
   // A lane may end them all.
   for (const std::shared_ptr<Lane>& lane : std::vector(lanes_)) lane->Send(upload);
+}
+
+void HubConnection::SendPart(std::size_t part, std::shared_ptr<const CodedVector> vector,
+                             const Range& runs) {
+  if (ended_) return;
+  std::shared_ptr<Upload> upload = asked_for_.lock();
+  if (!upload || upload->vector != vector) {
+    asked_for_ = upload = std::make_shared<Upload>(Upload{std::move(vector)});
+  }
+  upload->bytes += upload->vector->BytesOf(runs);
+  std::shared_ptr(lanes_[part])->Send(upload, runs);
 }
 
 void HubConnection::WakeReaders() {
@@ -251,7 +263,7 @@ asio::awaitable<void> HubConnection::EndSoon(std::shared_ptr<HubConnection> /*se
 }
 
 Status HubConnection::OnFrame(std::size_t part, const proto::ToSite& frame, ByteView body) {
-  if (part != 0 && !frame.has_model() && !frame.has_chunk()) {
+  if (part != 0 && !frame.has_model() && !frame.has_chunk() && !frame.has_ask()) {
     return Error{ErrorCode::kCorrupt, "a stripe sent what only the head may"};
   }
   const proto::Welcome& welcome = frame.welcome();

@@ -47,11 +47,14 @@ class HubConnection : public std::enable_shared_from_this<HubConnection> {
   void Send(proto::FromSite frame);
   // All the parts go at once.
   void SendChunks(std::shared_ptr<const CodedVector> vector);
+  // Some runs of one part, as a stripe has asked for. The parts of one vector count as one upload.
+  void SendPart(std::size_t part, std::shared_ptr<const CodedVector> vector, const Range& runs);
   // Asks TakesModel again.
   void WakeReaders();
 
  private:
   class Lane;  // The connection that carries one part.
+  struct Upload;
 
   asio::awaitable<void> Dial(std::shared_ptr<Lane> lane, std::string machine);
   asio::awaitable<void> EndSoon(std::shared_ptr<HubConnection> self, Error reason);
@@ -70,6 +73,7 @@ class HubConnection : public std::enable_shared_from_this<HubConnection> {
   bool answered_ = false;
   std::optional<Error> ended_;
   UploadPacer pacer_;
+  std::weak_ptr<Upload> asked_for_;  // By stripes, while it is on its way.
   // Of the last upload.
   std::uint64_t upload_bytes_ = 0;
   Duration upload_took_{};

@@ -76,6 +76,15 @@ void HubLink::SendChunks(std::shared_ptr<const CodedVector> vector) {
   if (connection_) connection_->SendChunks(std::move(vector));
 }
 
+void HubLink::SendPart(std::size_t part, std::shared_ptr<const CodedVector> vector,
+                       const Range& runs) {
+  if (connection_) connection_->SendPart(part, std::move(vector), runs);
+}
+
+void HubLink::DialAgain(std::string reason) {
+  if (connection_) connection_->End({ErrorCode::kCancelled, std::move(reason)});
+}
+
 void HubLink::WakeReaders() {
   if (connection_) connection_->WakeReaders();
 }

@@ -37,7 +37,9 @@ class HubLink {
   // These do nothing while there is no connection.
   void Send(proto::FromSite frame);
   void SendChunks(std::shared_ptr<const CodedVector> vector);
+  void SendPart(std::size_t part, std::shared_ptr<const CodedVector> vector, const Range& runs);
   void WakeReaders();
+  void DialAgain(std::string reason);
 
   // Tells one connection from the next.
   [[nodiscard]] std::uint64_t connections() const { return connections_; }

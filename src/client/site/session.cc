@@ -131,7 +131,7 @@ Status Session::CheckModel(const proto::Model& model) const {
     case proto::Model::WHOLE:
       return {};
     case proto::Model::OWN:
-      if (held_ ? held_->round() == model.base_round() : hello_.has_weights()) return {};
+      if (!held_ && hello_.has_weights()) return {};
       return Broken("no model, as if this site had it");
     case proto::Model::DIFFERENCE:
       if (model.held_portions() != 0 || (held_ && held_->round() == model.base_round())) return {};

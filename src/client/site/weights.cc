@@ -77,10 +77,14 @@ std::shared_ptr<const CodedVector> Weights::Seal(std::uint64_t update, Codec cod
 }
 
 std::shared_ptr<const CodedVector> Weights::CopyOfModel() {
-  const std::scoped_lock lock(model_mutex_);
   const std::shared_ptr<CodedVector> codes = updates_.Get(kLossless);
-  arithmetic_->CopyModel(*codes);
+  CopyModel({0, codes->runs()}, *codes);
   return codes;
+}
+
+void Weights::CopyModel(const Range& runs, CodedVector& copy) {
+  const std::scoped_lock lock(model_mutex_);
+  arithmetic_->CopyModel(runs, copy);
 }
 
 void Weights::Merge() {

@@ -35,6 +35,7 @@ class Weights {
   // codes. Fails if it was called with another number before.
   Status Divide(std::uint32_t stripes);
   [[nodiscard]] const StripeParts& parts() const { return parts_; }
+  [[nodiscard]] const Share& held() const { return packing_.held(); }
 
   // From any thread.
   std::shared_ptr<CodedVector> RoomForModel(Codec codec) { return models_.Get(codec); }
@@ -50,8 +51,9 @@ class Weights {
   void TakeWhole(std::shared_ptr<CodedVector> model, std::uint64_t settled);
   // Encodes the work not sent yet. `hurry` spends more threads on it.
   std::shared_ptr<const CodedVector> Seal(std::uint64_t update, Codec codec, bool hurry);
-  // P, lossless.
+  // P, lossless: all of it, or some runs.
   std::shared_ptr<const CodedVector> CopyOfModel();
+  void CopyModel(const Range& runs, CodedVector& copy);
 
   // For the training thread. Merge reads only x and codes, and never waits for the other thread.
   void Merge();

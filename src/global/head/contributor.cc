@@ -94,7 +94,7 @@ bool Contributor::Advance(bool has_leader, const std::optional<Version>& exact,
   }
   if (!holding_since_) return false;
   const RegionView region = region_.view();
-  if (!region.held) return adoption_is_due();
+  if (!region.held) return adoption_is_due() && !region.resuming;
 
   situation_.open_base = region.open_base;
   if (adoption_is_due()) BeginAdoption(candidate.value());

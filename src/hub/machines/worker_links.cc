@@ -60,6 +60,7 @@ void WorkerLinks::Hear(StripeId stripe, Worker& worker) {
   const auto ready = ready_.extract(stripe);
   lock.unlock();
   if (!ready) return;
+  worker.had_sites = ready.mapped().had_sites();
   witnesses_.Seat(stripe, ready.mapped(), std::bind_front(&PeerLink::Send, worker.link));
   crew_.OnReady(stripe, ready.mapped().first_weights());
 }

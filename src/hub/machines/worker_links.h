@@ -20,6 +20,7 @@ class WorkerLinks {
     MachineId machine = 0;
     std::uint64_t process = 0;
     std::shared_ptr<PeerLink> link;
+    bool had_sites = false;  // As it said when it was last ready.
   };
 
   WorkerLinks(const Assignment& assignment, bool before_first_version);

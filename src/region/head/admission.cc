@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/try.h"
@@ -146,8 +147,11 @@ Admission::Decision Admission::Decide(const SiteEntry& site) const {
 
 std::optional<Admission::Request> Admission::ChooseDonor(const Roster& roster, Instant now) {
   if (recovered_) return std::nullopt;
-  const auto age = [](const RegionalLabel& label) {
-    return std::pair(label.version.number, label.round);
+  // By its name, the same site goes on with a gift that a fault has cut short.
+  const auto age = [&](const Request& request) {
+    const RegionalLabel& label = request.label.value();
+    return std::tuple(label.version.number, label.earlier_rounds + label.round,
+                      std::string_view(roster.sites().at(request.site).name));
   };
   std::optional<Request> newest;
   std::optional<Request> fresh;
@@ -156,7 +160,7 @@ std::optional<Admission::Request> Admission::ChooseDonor(const Roster& roster, I
     if (!site.newest_seen() && !fresh) fresh = Request{id, std::nullopt};
     if (layout_ && !Fits(site.first())) continue;
     const std::optional<RegionalLabel> held = site.held();
-    if (held && (!newest || age(*held) > age(*newest->label))) newest = Request{id, held};
+    if (held && (!newest || age({id, held}) > age(*newest))) newest = Request{id, held};
   }
   if (!newest) return first_weights_wanted_ ? fresh : std::nullopt;
   // A site that comes back late with a newer version couldn't train until the hub had recovered.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
 #include <functional>
 #include <utility>
 
@@ -19,12 +20,12 @@ constexpr Duration kResumeWindow = std::chrono::milliseconds(400);
 // Ranks dial at least once a second, and a worker that has just started holds them up for up to 2
 // s.
 constexpr Duration kTimeToReturn = std::chrono::milliseconds(3500);
-// A hub that has a version waits this much longer for a gift than the gift should take.
-constexpr Duration kGiftPatience = std::chrono::seconds(2);
+// A hub that has a version waits this long for more of a gift. Another site may have to take over.
+constexpr Duration kGiftPatience = std::chrono::seconds(10);
 // A hub that gets no further for this long and two periods is as good as cut off.
 constexpr Duration kJoiningPatience = std::chrono::seconds(10);
-constexpr int kGiftBits = 32;
-constexpr double kGiftBytesPerS = 1e9 / 8;
+// A site copies a gift before it sends any of it.
+constexpr double kCopyBytesPerS = 1e9 / 8;
 
 }  // namespace
 
@@ -32,7 +33,6 @@ Membership::Membership(const ClusterConfig& config, std::uint64_t hub_nonce, con
     : silence_(config.silence),
       lan_bits_(config.lan_bits),
       model_bits_(config.model_bits),
-      round_steps_(config.round_steps),
       from_backup_(!config.backup.empty()),
       hub_nonce_(hub_nonce),
       driver_(parts.driver),
@@ -51,6 +51,8 @@ Instant Membership::Advance(Instant now, Duration period) {
   }
   Review(now, period);
   AskDonor(now);
+  // A donor that loses its connection dials again.
+  if (donation_ && donation_->request.label) returns_due_at_ = now + kTimeToReturn;
   return now + std::min(roster_.tick(), kResumeWindow / 4);
 }
 
@@ -58,24 +60,24 @@ void Membership::AwaitReturns(Instant now) {
   if (!returns_due_at_) returns_due_at_ = now + kTimeToReturn;
 }
 
-void Membership::OnPace(Duration step) {
-  if (step > Duration()) quickest_step_ = std::min(step, quickest_step_.value_or(step));
+void Membership::OnGiftArriving(UpdateId gift, Instant now) {
+  if (!donation_ || donation_->exchange.id() != gift) return;
+  gift_stalled_at_ = std::max(gift_stalled_at_.value_or(now), now + kGiftPatience);
 }
 
 bool Membership::resuming(Instant now) const {
-  if (admission_.layout()) return false;
-  if (givers_.empty()) return now < returns_due_at_.value_or(now);
-  if (!donation_) return seeding_;
-  // A link that carries an update in each round carries the gift within this time. Without the
-  // gift, all sites would fetch as much.
-  const Duration at_rounds_pace =
-      quickest_step_.value_or(Duration()) * round_steps_ * kGiftBits / lan_bits_;
-  return now <
-         donation_->asked_at + kGiftPatience + std::max(donation_->on_usual_lan, at_rounds_pace);
+  if (admission_.layout() || !returns_due_at_) return false;
+  if (gift_stalled_at_ && (seeding_ || now >= *gift_stalled_at_)) return seeding_;
+  // A rank that used only a lost head's stripe hears of the loss by its silence.
+  const auto is_returning = [](const auto& entry) {
+    const SiteEntry& site = entry.second;
+    return site.held().has_value();
+  };
+  return now < *returns_due_at_ ||
+         (now < *returns_due_at_ + silence_ && std::ranges::any_of(roster_.sites(), is_returning));
 }
 
 void Membership::Seeded(proto::RegionPass::Kind pass) {
-  if (pass == proto::RegionPass::RESUME) feed_.GivenBy(givers_);
   if (pass == proto::RegionPass::FIRST_WEIGHTS) {
     has_first_weights_ = true;
     admission_.WantFirstWeights(false);
@@ -131,6 +133,12 @@ void Membership::OnHello(ConnectionId connection, Applicant applicant, Instant n
     return;
   }
   if (applicant.held) AwaitReturns(now);
+  if (applicant.unlike_stripes != 0) {
+    spdlog::warn(
+        "the regional model of site \"{}\" differs from that of stripe {}; check the "
+        "memory of both machines",
+        applicant.name, std::countr_zero(applicant.unlike_stripes));
+  }
   Welcome(connection, applicant);
   const bool attached = stripes_.Open(connection, applicant);
   const SiteEntry& site = roster_.Add(connection, std::move(applicant), now);
@@ -303,17 +311,18 @@ void Membership::AskDonor(Instant now) {
                    ? fmt::format("its model, of version {}", request->label->version.number)
                    : "the run's first weights");
   const auto bytes = static_cast<double>(site.first().layout->values() * sizeof(float));
-  donation_.emplace(Donation{*request, Exchange(site, site.first().layout, false), now,
-                             FromSeconds(bytes / kGiftBytesPerS)});
+  if (request->label && !gift_stalled_at_) {
+    gift_stalled_at_ = now + kGiftPatience + FromSeconds(bytes / kCopyBytesPerS);
+  }
+  donation_.emplace(Donation{*request, Exchange(site, site.first().layout, false)});
   donation_->exchange.Begin(stripes_.NewUpdateId());
   stripes_.Expect(site.connections(), donation_->exchange.id(), true,
                   request->label ? site.first().layout.get() : nullptr);
-  givers_.clear();
   for (const auto& [index, rank] : site.ranks) {
-    if (request->label) givers_.push_back({rank.hello.session, rank.hello.held.value()});
     donation_->exchange.Offer(rank.hello, {});
+    if (request->label) continue;  // Each stripe asks for what it lacks.
     proto::ToSite message;
-    message.mutable_ask()->set_first_weights(!request->label);
+    message.mutable_ask()->set_first_weights(true);
     driver_.Send(rank.connection, std::move(message));
   }
 }

@@ -44,11 +44,10 @@ class Membership {
   void OnAttached(ConnectionId connection);
   void OnDataClosed(StripeId stripe, const proto::RegionReport::Closed& closed);
   void OnGift(const Roster::Place& place, const Squares& squares);
+  void OnGiftArriving(UpdateId gift, Instant now);
 
   // Sites that hold a model are about to dial, so the hub's first version may wait for one's gift.
   void AwaitReturns(Instant now);
-  // A site's steps take so long.
-  void OnPace(Duration step);
   void WantFirstWeights() { admission_.WantFirstWeights(!has_first_weights_); }
   void Seeded(proto::RegionPass::Kind pass);
   // Just before the region takes its first version from the hub.
@@ -83,8 +82,6 @@ class Membership {
   struct Donation {
     Admission::Request request;
     Exchange exchange;
-    Instant asked_at;
-    Duration on_usual_lan{};
   };
 
   Status CheckModel(Applicant& applicant) const;
@@ -105,7 +102,6 @@ class Membership {
   Duration silence_;
   int lan_bits_;
   int model_bits_;
-  std::uint32_t round_steps_;
   bool from_backup_;
   std::uint64_t hub_nonce_;
   RegionDriver& driver_;
@@ -125,10 +121,9 @@ class Membership {
   bool adrift_ = false;
   bool run_has_begun_ = false;
   std::optional<Instant> returns_due_at_;
-  std::optional<Duration> quickest_step_;
+  std::optional<Instant> gift_stalled_at_;  // Once a site was asked for its P, unless more comes.
   std::optional<Donation> donation_;
-  bool seeding_ = false;                  // A gift waits for its pass.
-  std::vector<ModelFeed::Giver> givers_;  // Of the last gift, unless it is first weights.
+  bool seeding_ = false;  // A gift waits for its pass.
   bool has_first_weights_ = false;
 };
 

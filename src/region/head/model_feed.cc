@@ -19,6 +19,7 @@ proto::Model HeaderOf(proto::Model::Kind kind, const RegionalLabel& label) {
   *header.mutable_label()->mutable_progress() = ToProto(label.progress);
   header.mutable_label()->set_hub_nonce(label.hub_nonce);
   header.mutable_label()->set_round(label.round);
+  header.mutable_label()->set_earlier_rounds(label.earlier_rounds);
   if (kind == proto::Model::DIFFERENCE) header.set_base_round(label.round - 1);
   return header;
 }
@@ -84,9 +85,8 @@ void ModelFeed::Subscribe(ConnectionId connection, const Applicant& hello) {
     follower.least_version = std::max(follower.least_version, OldestVersionToBeginAt());
   } else if (hello.held->hub_nonce == newest().label.hub_nonce && hello.held->round <= round()) {
     follower.round = hello.held->round;
-  } else {
-    follower.earlier = {hello.session, *hello.held};
   }
+  follower.as_greeted = hello.held.has_value();
   const std::optional<RegionalLabel>& cut = hello.portions_of;
   if (cut && cut->hub_nonce == newest().label.hub_nonce && cut->round <= round() &&
       (hello.held_portions >> portions_).none() && hello.held_portions.count() < portions_) {
@@ -119,6 +119,7 @@ void ModelFeed::Sent(ConnectionId connection) {
     follower.of_portions = portions_;
   }
   follower.round = round;
+  follower.as_greeted = false;
 }
 
 ModelFeed::Effects ModelFeed::Advance() {
@@ -138,7 +139,7 @@ ModelFeed::Effects ModelFeed::Advance() {
     }
     const bool has_place = joining.contains(follower.site) || joining.size() < kWholeTransfers;
     if (const std::optional<Choice> choice = Next(follower, has_place)) {
-      effects.transfers.push_back({connection, Begin(follower, *choice)});
+      effects.transfers.push_back({connection, Begin(follower, *choice), follower.as_greeted});
       if (follower.fetches_whole()) joining.insert(follower.site);
     } else if (has_place) {
       awaited[follower.of_portions] |= ~follower.portions;
@@ -173,9 +174,6 @@ proto::Model ModelFeed::Begin(Follower& follower, const Choice& choice) const {
   proto::Model header = HeaderOf(choice.kind, model.label);
   header.set_thin(model.thin);
   header.set_held_portions(static_cast<std::uint32_t>(follower.portions.to_ulong()));
-  if (choice.kind == proto::Model::OWN && follower.earlier) {
-    header.set_base_round(follower.earlier->held.round);
-  }
   if (choice.kind == proto::Model::WHOLE) {
     follower.sending_portion = portion();
     header.set_portion(portion());
@@ -191,9 +189,9 @@ proto::Model ModelFeed::Begin(Follower& follower, const Choice& choice) const {
 }
 
 bool ModelFeed::busy() const {
-  return std::ranges::any_of(followers_, [](const auto& entry) {
-    return entry.second.sending || entry.second.fetches_whole();
-  });
+  return copying_ || std::ranges::any_of(followers_, [](const auto& entry) {
+           return entry.second.sending || entry.second.fetches_whole();
+         });
 }
 
 bool ModelFeed::backed_up() const {
@@ -205,20 +203,6 @@ bool ModelFeed::backed_up() const {
 bool ModelFeed::has_model(ConnectionId connection) const {
   const auto follower = followers_.find(connection);
   return follower != followers_.end() && follower->second.round.has_value();
-}
-
-// The ranks of the giving site may have been a round apart. Then no other site has that mixture.
-bool ModelFeed::Holds(const Follower& follower, const Published& model) {
-  if (!follower.earlier) return model.digest && model.digest == follower.own_weights;
-  const Giver& own = *follower.earlier;
-  const auto alike = [&](const Giver& giver) {
-    return giver.held.hub_nonce == own.held.hub_nonce && giver.held.round == own.held.round;
-  };
-  const auto itself = [&](const Giver& giver) {
-    return giver.session == own.session && alike(giver);
-  };
-  return std::ranges::any_of(model.givers, itself) ||
-         (!model.givers.empty() && std::ranges::all_of(model.givers, alike));
 }
 
 const ModelFeed::Published* ModelFeed::Find(std::uint64_t round) const {
@@ -261,7 +245,7 @@ std::optional<ModelFeed::Choice> ModelFeed::Next(const Follower& follower,
     const Published* next = DifferenceAfter(*follower.round);
     if (allowed(next)) return Choice{proto::Model::DIFFERENCE, next};
   } else if (const Published& oldest = recent_.front();
-             allowed(&oldest) && Holds(follower, oldest)) {
+             allowed(&oldest) && oldest.digest && oldest.digest == follower.own_weights) {
     return Choice{proto::Model::OWN, &oldest};
   }
   if (whole_allowed && allowed(copied)) return Choice{proto::Model::WHOLE, copied};

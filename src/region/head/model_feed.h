@@ -23,7 +23,7 @@ namespace headwater::regional {
 // differences brings P before they are so many. journal/bugs/full-link-never-catches-up.md.
 class ModelFeed {
  public:
-  static constexpr std::size_t kDifferences = 6;
+  static constexpr std::size_t kDifferences = kKeptDifferences;
   static constexpr std::size_t kCopies = 2;
   // Of sites, since one trains only when all its ranks have the model. The rest wait, so that the
   // first can train soon and those already training keep their share.
@@ -31,11 +31,8 @@ class ModelFeed {
 
   struct Transfer {
     ConnectionId connection = 0;
-    proto::Model header;  // All but settled_update.
-  };
-  struct Giver {
-    std::uint64_t session = 0;
-    RegionalLabel held;
+    proto::Model header;      // All but settled_update.
+    bool as_greeted = false;  // The rank's P is still that of its hello.
   };
   struct Effects {
     std::vector<Transfer> transfers;  // Answer each with Sent.
@@ -48,8 +45,6 @@ class ModelFeed {
       : stripes_(stripes), most_differences_(kDifferences + 32 / model_bits) {}
 
   void Publish(const Publication& publication, std::vector<std::string> members);
-  // The model just published is the gift of these ranks, so those that hold it fetch nothing.
-  void GivenBy(std::vector<Giver> ranks) { recent_.back().givers = std::move(ranks); }
   void Copied(std::uint64_t round);
 
   // Requires a model that is no older than the rank has seen.
@@ -59,7 +54,7 @@ class ModelFeed {
 
   Effects Advance();
 
-  // Whether a rank is being sent a model, or has only portions of one.
+  // Whether a rank is being sent a model, waits for a copy, or has only portions of one.
   [[nodiscard]] bool busy() const;
   // Whether the rank has a model of this hub to train from.
   [[nodiscard]] bool has_model(ConnectionId connection) const;
@@ -78,7 +73,6 @@ class ModelFeed {
     bool difference = false;
     bool thin = false;
     std::optional<Digest> digest;
-    std::vector<Giver> givers;
   };
   struct Follower {
     [[nodiscard]] bool fetches_whole() const { return sending_portion || portions.any(); }
@@ -92,15 +86,14 @@ class ModelFeed {
     std::uint32_t of_portions = 1;  // In how many it gets a model.
     std::uint64_t least_version = 0;
     std::optional<Digest> own_weights;
-    std::optional<Giver> earlier;  // Its model from an earlier hub.
-    Members members;               // That it was last told.
+    bool as_greeted = false;  // As in Transfer.
+    Members members;          // That it was last told.
   };
   struct Choice {
     proto::Model::Kind kind;
     const Published* model;
   };
 
-  static bool Holds(const Follower& follower, const Published& model);
   [[nodiscard]] const Published& newest() const { return recent_.back(); }
   [[nodiscard]] const Published* Find(std::uint64_t round) const;
   [[nodiscard]] std::uint64_t OldestVersionToBeginAt() const;

@@ -33,6 +33,7 @@ class PassQueue {
   void Release();
   // While so, a Hold that comes later has no effect yet.
   void DeferHolds(bool defer) { deferring_ = defer && (deferring_ || !holding_); }
+  [[nodiscard]] bool deferring() const { return deferring_; }
   // The delta that some stripe may have yet to take out of A, and that passes must come after.
   void SetSealing(std::optional<SealOrder> order) { sealing_ = order; }
 

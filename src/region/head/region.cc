@@ -54,9 +54,9 @@ Instant Region::Advance(Instant now) {
   const Instant wake = membership_.Advance(now, FromSeconds(run_.period_s));
   if (in_touch() || !in_touch_at_) in_touch_at_ = now;
   membership_.SetAdrift(takeover_ && now - *in_touch_at_ > *takeover_);
+  FeedModels();
   // Adopting a version first would waste the gift, and every site would fetch a whole model.
   passes_.DeferHolds(membership_.resuming(now));
-  FeedModels();
   SeatSites(now);
   RunRounds(now);
   subleases_.Advance(mail_.book().granted(), rounds_.period(), now);
@@ -90,6 +90,7 @@ RegionView Region::view(Instant now) const {
           .open_steps = model_.open_steps(),
           .open_step_s = model_.open_step_s(),
           .held = held(),
+          .resuming = passes_.deferring(),
           .at_rest = rounds_.at_rest(now),
           .has_sites = !roster_.sites().empty(),
           .all_quarantined =
@@ -156,7 +157,6 @@ Status Region::Handle(const Roster::Place& place, const proto::FromSite& message
   if (place.rank->hello.rank == 0) {
     const Duration step = FromSeconds(std::min(step_seconds, kLongestStepSeconds));
     rounds_.Pace(place.site->id, step);
-    membership_.OnPace(step);
   }
   if (message.heartbeat().has_claim()) {
     subleases_.OnClaim(*place.rank, message.heartbeat().claim(),
@@ -175,6 +175,10 @@ Status Region::Handle(const Roster::Place& place, const proto::FromSite& message
 Status Region::OnReport(StripeId stripe, const proto::RegionReport& report, Instant now) {
   if (report.has_closed()) {
     membership_.OnDataClosed(stripe, report.closed());
+    return {};
+  }
+  if (report.has_arriving()) {
+    membership_.OnGiftArriving(report.arriving(), now);
     return {};
   }
   const Result<StripeGroup::Answer> answer = stripes_.OnReport(stripe, report);
@@ -231,8 +235,7 @@ RegionStatus Region::status() const {
 
 void Region::FeedModels() {
   ModelFeed::Effects effects = feed_.Advance();
-  // By round, and whether it is whole.
-  std::map<std::pair<std::uint64_t, bool>, std::vector<ConnectionId>> streams;
+  std::map<ModelStream, std::vector<ConnectionId>> streams;
   for (ModelFeed::Transfer& transfer : effects.transfers) {
     const Applicant& rank = roster_.places().at(transfer.connection).rank->hello;
     transfer.header.set_settled_update(
@@ -241,14 +244,16 @@ void Region::FeedModels() {
     const proto::Model& header = *message.mutable_model() = std::move(transfer.header);
     const proto::Model::Kind kind = header.kind();
     const std::uint64_t round = header.label().round();
+    const bool first = kind == proto::Model::WHOLE && header.held_portions() == 0;
     driver_.Send(transfer.connection, std::move(message));
     if (kind == proto::Model::OWN) {
       feed_.Sent(transfer.connection);
     } else {
-      streams[{round, kind == proto::Model::WHOLE}].push_back(transfer.connection);
+      streams[{round, kind == proto::Model::WHOLE, first, first && transfer.as_greeted}].push_back(
+          transfer.connection);
     }
   }
-  for (const auto& [model, ranks] : streams) stripes_.Stream(ranks, model.first, model.second);
+  for (const auto& [model, ranks] : streams) stripes_.Stream(ranks, model);
   for (const proto::RegionOrder::Kept& model : effects.forget) stripes_.Forget(model);
   if (effects.copy) CopyModel();
 }

@@ -50,6 +50,7 @@ Pass RegionalModel::Resume(const SiteUpdate& weights, const RegionalLabel& label
   if (anew) Reset(weights.layout);
   HW_CHECK(weights.layout->values() == layout_->values());
   Hold(label.version, label.progress);
+  label_.earlier_rounds = std::max(label_.earlier_rounds, label.earlier_rounds + label.round);
   Pass pass = Publish(Pass::RESUME);
   if (anew) *pass.mutable_model() = ToProto(layout_->tensors());
   AddUpdate(pass, weights, 1);
@@ -164,7 +165,7 @@ void RegionalModel::Hold(const Version& version, const Progress& progress) {
 }
 
 Pass RegionalModel::Publish(Pass::Kind kind) {
-  label_ = {version_, label_.hub_nonce, label_.round + 1, progress_};
+  label_ = {version_, label_.hub_nonce, label_.round + 1, progress_, label_.earlier_rounds};
   coming_ = Publication{.layout = layout_, .label = label_, .difference = kind == Pass::FOLD};
   Pass pass;
   pass.set_kind(kind);

@@ -56,6 +56,12 @@ bool StripeGroup::Open(ConnectionId connection, const Applicant& rank) {
     open.set_connection(connection);
     open.set_name(rank.name);
     open.set_parameter_values(rank.layout->parameter_values());
+    if (rank.held) {
+      open.set_held_nonce(rank.held->hub_nonce);
+      open.set_held_round(rank.held->round);
+    }
+    open.set_patched(Set(rank.patched_stripes)[stripe]);
+    open.set_unlike(Set(rank.unlike_stripes)[stripe]);
     *open.mutable_holds() = std::move(holds);
     links_.Order(stripe, order);
   }
@@ -79,15 +85,17 @@ void StripeGroup::Expect(std::span<const ConnectionId> ranks, UpdateId update, b
   updates_[update] = {ranks.front(), TellAbout(ranks, order, *expect.mutable_connections())};
 }
 
-void StripeGroup::Stream(std::span<const ConnectionId> ranks, std::uint64_t round, bool whole) {
+void StripeGroup::Stream(std::span<const ConnectionId> ranks, const ModelStream& model) {
   for (const ConnectionId connection : ranks) {
     Rank& rank = ranks_.at(connection);
     rank.sending = rank.touched;
   }
   proto::RegionOrder order;
   proto::RegionOrder::Stream& stream = *order.mutable_stream();
-  stream.mutable_model()->set_round(round);
-  stream.mutable_model()->set_whole(whole);
+  stream.mutable_model()->set_round(model.round);
+  stream.mutable_model()->set_whole(model.whole);
+  stream.set_first_portion(model.first_portion);
+  stream.set_as_greeted(model.as_greeted);
   TellAbout(ranks, order, *stream.mutable_connections());
 }
 

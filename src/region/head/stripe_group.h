@@ -21,6 +21,16 @@ class StripeLinks {
   virtual void Order(StripeId stripe, const proto::RegionOrder& order) = 0;
 };
 
+// As in proto::RegionOrder::Stream.
+struct ModelStream {
+  std::uint64_t round = 0;
+  bool whole = false;
+  bool first_portion = false;
+  bool as_greeted = false;
+
+  auto operator<=>(const ModelStream&) const = default;
+};
+
 class StripeGroup {
  public:
   // What a report completes. At most one is set.
@@ -43,7 +53,7 @@ class StripeGroup {
   // gift that rounds are to go on from.
   void Expect(std::span<const ConnectionId> ranks, UpdateId update, bool lossless,
               const Layout* resumes = nullptr);
-  void Stream(std::span<const ConnectionId> ranks, std::uint64_t round, bool whole);
+  void Stream(std::span<const ConnectionId> ranks, const ModelStream& model);
   void Drop(UpdateId update);
   void Forget(const proto::RegionOrder::Kept& model);
   // One at a time.

@@ -6,11 +6,14 @@
 
 #include "base/convert.h"
 #include "base/try.h"
+#include "numeric/thin_models.h"
 
 namespace headwater::regional {
 namespace {
 
 using Pass = proto::RegionPass;
+
+constexpr Duration kReportGiftEvery = std::chrono::milliseconds(250);
 
 Error BadOrder(const std::string& what) {
   return {ErrorCode::kInvalid, "the head ordered " + what};
@@ -33,24 +36,35 @@ Result<std::shared_ptr<const Layout>> LayoutOf(const proto::ModelSpec& model,
 }  // namespace
 
 OrderRunner::OrderRunner(const ClusterConfig& config, StripeId stripe, SitePort& port,
-                         Reporter report, std::function<void()> on_first_weights)
+                         Reporter report, std::function<void()> on_first_weights,
+                         std::shared_ptr<KeptRounds> kept)
     : stripe_(stripe),
       stripes_(config.stripes),
       codec_{static_cast<double>(config.lan_bits)},
+      model_bits_(config.model_bits),
       pool_(port.pool()),
       report_(std::move(report)),
       sent_(port.executor(), report_),
       on_first_weights_(std::move(on_first_weights)),
-      model_(config, stripe) {}
+      model_(config, stripe),
+      rounds_(kept ? std::move(kept) : std::make_shared<KeptRounds>()) {}
 
 const std::shared_ptr<const std::vector<HeldRun>>& OrderRunner::Rank::Runs() {
-  if (!runs) runs = std::make_shared<std::vector<HeldRun>>(HeldRunsOf(holds, parameter_values));
+  if (!runs) runs = std::make_shared<std::vector<HeldRun>>(HeldRunsOf(*holds, parameter_values));
   return runs;
 }
 
 void OrderRunner::Stop() {
   worker_.stop();
   worker_.join();
+  const std::scoped_lock lock(mutex_);
+  // Orders that still come must not touch what the next runner gets.
+  const std::shared_ptr<KeptRounds> kept = std::exchange(rounds_, std::make_shared<KeptRounds>());
+  resumption_.reset();
+  if (!kept->trail.empty() && kept->published.empty()) {
+    kept->published = model_.TakePublished();
+    kept->had_sites = met_sites_;
+  }
 }
 
 // Freeing a gigabyte takes long enough to hold up heartbeats, if the head waited for it.
@@ -65,20 +79,30 @@ Status OrderRunner::Attach(const proto::RegionOrder::Open& rank,
   HW_TRY(holds);
   connection->Stay();
   const std::scoped_lock lock(mutex_);
-  ranks_[rank.connection()] = {std::move(connection), *std::move(holds), rank.parameter_values()};
+  const HeldModel held{{rank.held_nonce(), rank.held_round()}, holds->checksum()};
+  ranks_[rank.connection()] = {.connection = std::move(connection),
+                               .holds = std::make_shared<const Share>(*std::move(holds)),
+                               .parameter_values = rank.parameter_values(),
+                               .greeted_with = held,
+                               .unlike = rank.unlike(),
+                               .patched = rank.patched()};
+  met_sites_ = rounds_->had_sites = true;
   return {};
 }
 
 Status OrderRunner::Obey(const proto::RegionOrder& order) {
   const std::scoped_lock lock(mutex_);
   switch (order.kind_case()) {
+    case proto::RegionOrder::kBegin:
+      hub_nonce_ = order.begin().hub_nonce();
+      return {};
     case proto::RegionOrder::kClose:
       if (const auto rank = ranks_.extract(order.close())) rank.mapped().connection->Finish();
       return {};
     case proto::RegionOrder::kExpect:
       return Expect(order.expect());
     case proto::RegionOrder::kDrop:
-      FreeLater(staged_.extract(order.drop()));
+      Drop(order.drop());
       return {};
     case proto::RegionOrder::kStream:
       return Stream(order.stream());
@@ -102,8 +126,20 @@ void OrderRunner::Reset(const std::shared_ptr<const Layout>& layout) {
     const std::scoped_lock lock(mutex_);
     first_weights_.reset();
     range_ = layout->StripeValues(stripe_, stripes_);
+    KeepAnew(*range_);
   }
   model_.Reset(*layout);
+}
+
+void OrderRunner::Drop(UpdateId update) {
+  FreeLater(staged_.extract(update));
+  if (resumption_ && resumption_->update == update) resumption_.reset();
+}
+
+void OrderRunner::KeepAnew(const Range& values) {
+  rounds_->values = values;
+  rounds_->trail.Clear();
+  FreeLater(std::exchange(rounds_->published, {}));
 }
 
 Status OrderRunner::Expect(const proto::RegionOrder::Expect& order) {
@@ -111,6 +147,9 @@ Status OrderRunner::Expect(const proto::RegionOrder::Expect& order) {
     const auto layout = LayoutOf(order.resumes(), stripes_);
     HW_TRY(layout);
     asio::post(worker_, [this, layout = *layout] { model_.Prepare(*layout); });
+    if (resuming_) return BadOrder("a gift before the last one was taken");
+    ExpectResumption(order, (*layout)->StripeValues(stripe_, stripes_));
+    return {};
   }
   staged_[order.update()].ranks = order.connections().size();
   for (const ConnectionId connection : order.connections()) {
@@ -122,6 +161,55 @@ Status OrderRunner::Expect(const proto::RegionOrder::Expect& order) {
          std::bind_front(&OrderRunner::OnUploaded, this, order.update())});
   }
   return {};
+}
+
+void OrderRunner::ExpectResumption(const proto::RegionOrder::Expect& order, const Range& values) {
+  std::vector<Rank*> ranks;
+  std::vector<HeldModel> givers;
+  bool needs_gift = rounds_->trail.empty() || rounds_->values.first != values.first ||
+                    rounds_->values.count != values.count;
+  for (const ConnectionId connection : order.connections()) {
+    const auto found = ranks_.find(connection);
+    if (found == ranks_.end() || found->second.holds->empty()) continue;
+    ranks.push_back(&found->second);
+    givers.push_back(found->second.greeted_with);
+    needs_gift = needs_gift || !rounds_->trail.Has(givers.back());
+  }
+  Resumption& resumption = resumption_.emplace(Resumption{order.update(), needs_gift});
+  if (!needs_gift) {
+    ranks.clear();
+    givers.clear();
+  }
+  rounds_->gift.Begin(givers);
+  for (Rank* rank : ranks) {
+    const std::size_t given = rounds_->gift.RunsOf(rank->greeted_with);
+    if (given >= rank->Runs()->size()) continue;
+    ++resumption.giving;
+    const auto take =
+        std::bind_front(&OrderRunner::OnGiven, this, order.update(), rank->greeted_with);
+    rank->connection->Expect({Upload(rank->Runs(), rank->parameter_values, kLossless, given),
+                              std::bind_front(take, true), std::bind_front(take, false)});
+    proto::ToSite message;
+    message.mutable_ask()->set_given_runs(given);
+    rank->connection->Send(std::move(message));
+  }
+  if (resumption.giving > 0) return;
+  asio::post(worker_, [this, update = order.update(), squares = rounds_->gift.squares()] {
+    ReportUploaded(update, squares);
+  });
+}
+
+Delivery OrderRunner::DeliveryOf(const proto::RegionOrder::Stream& order,
+                                 std::shared_ptr<const EncodedModel> model, Rank& rank) const {
+  Delivery delivery(std::move(model), rank.Runs());
+  if (!order.model().whole() || rank.holds->empty()) return delivery;
+  std::optional<std::deque<Difference>> differences;
+  if (order.as_greeted() && !rank.unlike) {
+    differences = rounds_->trail.Between(rank.greeted_with, {hub_nonce_, order.model().round()});
+  }
+  if (order.first_portion()) rank.patched = differences.has_value();
+  if (rank.patched) delivery.AsPatch(differences.value_or(std::deque<Difference>()), rank.holds);
+  return delivery;
 }
 
 Status OrderRunner::Stream(const proto::RegionOrder::Stream& order) {
@@ -138,7 +226,7 @@ Status OrderRunner::Stream(const proto::RegionOrder::Stream& order) {
     Rank& rank = found->second;
     // On the control connection, the head has sent the header.
     rank.connection->Stream(
-        {{model->second, rank.Runs()},
+        {DeliveryOf(order, model->second, rank),
          [this, connection, unsent] { sent_.OnSent(connection, --*unsent == 0); },
          stripe_ == 0 ? std::nullopt : std::optional(message)});
   }
@@ -160,15 +248,30 @@ Status OrderRunner::BeginPass(const Pass& pass) {
     range = work.layout->StripeValues(stripe_, stripes_);
   }
   if (!range && pass.kind() != Pass::NOTHING) return BadOrder("a pass before there was a model");
-  for (const Pass::Weighted& weighted : pass.updates()) {
+  bool is_given = false;
+  if (pass.kind() == Pass::RESUME) {
+    const std::optional<Resumption> due = std::exchange(resumption_, std::nullopt);
+    if (!due || due->giving > 0 || !rounds_->gift.squares().finite ||
+        (!due->needs_gift && rounds_->trail.empty())) {
+      return BadOrder("rounds from a model that this stripe doesn't have");
+    }
+    is_given = due->needs_gift;
+    resuming_ = true;
+    work.pass.clear_updates();
+  }
+  for (const Pass::Weighted& weighted : work.pass.updates()) {
     Result<WeightedUpdate> update = Unstage(weighted, range.value_or(Range()));
     HW_TRY(update);
     work.updates.push_back(*std::move(update));
   }
-  for (const UpdateId update : pass.refused()) FreeLater(staged_.extract(update));
+  for (const UpdateId update : pass.refused()) Drop(update);
+  // Rounds have gone on without it.
+  if (pass.kind() == Pass::FOLD && !resumption_) FreeLater(rounds_->gift.Take());
   if (pass.kind() == Pass::RESUME) range_ = range;
   passing_ = true;
-  asio::post(worker_, [this, work = std::move(work)]() mutable { Run(std::move(work)); });
+  asio::post(worker_, [this, is_given, work = std::move(work)]() mutable {
+    Run(std::move(work), is_given);
+  });
   return {};
 }
 
@@ -193,6 +296,27 @@ void OrderRunner::OnUploaded(UpdateId update, StagedPart part) {
     if (staged.parts.size() < staged.ranks) return;
     for (const StagedPart& each : staged.parts) squares += each.squares;
   }
+  ReportUploaded(update, std::move(squares));
+}
+
+void OrderRunner::OnGiven(UpdateId update, const HeldModel& giver, bool last, StagedPart more) {
+  std::unique_lock lock(mutex_);
+  if (!resumption_ || resumption_->update != update) return;
+  rounds_->gift.Add(giver, std::move(more));
+  if (last && --resumption_->giving == 0) {
+    Squares squares = rounds_->gift.squares();
+    lock.unlock();
+    return ReportUploaded(update, std::move(squares));
+  }
+  if (Clock::now() < resumption_->report_at) return;
+  resumption_->report_at = Clock::now() + kReportGiftEvery;
+  lock.unlock();
+  proto::RegionReport report;
+  report.set_arriving(update);
+  report_(report);
+}
+
+void OrderRunner::ReportUploaded(UpdateId update, Squares squares) {
   proto::RegionReport report;
   proto::RegionReport::Uploaded& uploaded = *report.mutable_uploaded();
   uploaded.set_update(update);
@@ -203,8 +327,27 @@ void OrderRunner::OnUploaded(UpdateId update, StagedPart part) {
   report_(report);
 }
 
-void OrderRunner::Run(StripeModel::Work work) {
-  StripeModel::Done done = model_.Run(work);
+// Only a pass that runs may take these, since one that is merely queued is lost with its shift.
+Floats OrderRunner::TakeKept(StripeModel::Work& work, bool is_given) {
+  const ModelName name{hub_nonce_, work.pass.round()};
+  resuming_ = false;
+  if (is_given) {
+    KeepAnew(range_.value());
+    rounds_->trail.Begin(name, rounds_->gift.givers());
+    work.updates.push_back(rounds_->gift.Take());
+  } else {
+    rounds_->trail.Rename(name);
+  }
+  return std::exchange(rounds_->published, {});
+}
+
+void OrderRunner::Run(StripeModel::Work work, bool is_given) {
+  Floats kept;
+  if (work.pass.kind() == Pass::RESUME) {
+    const std::scoped_lock lock(mutex_);
+    kept = TakeKept(work, is_given);
+  }
+  StripeModel::Done done = model_.Run(work, std::move(kept));
   // A gift's buffers are too large and too rare to keep.
   if (work.pass.kind() == Pass::GATHER || work.pass.kind() == Pass::FOLD) {
     pool_.Recycle(std::move(work.updates));
@@ -214,6 +357,11 @@ void OrderRunner::Run(StripeModel::Work work) {
     const std::scoped_lock lock(mutex_);
     passing_ = false;
     if (done.model) kept_[{work.pass.round(), work.pass.kind() == Pass::COPY}] = done.model;
+    const ModelName name{hub_nonce_, work.pass.round()};
+    if (work.pass.kind() == Pass::START) rounds_->trail.Begin(name);
+    if (work.pass.kind() == Pass::FOLD) {
+      rounds_->trail.Add(name, {done.model, work.pass.thin() ? kThinModelBits : model_bits_});
+    }
     if (done.first_weights) first_weights_ = done.first_weights;
   }
   if (done.first_weights && on_first_weights_) on_first_weights_();

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/check.h"
 #include "base/digest.h"
 #include "base/parallel.h"
 #include "base/runs.h"
@@ -120,6 +121,14 @@ void RegionalVectors::PublishExactly() {
 void RegionalVectors::Resume(const WeightedUpdate& model) {
   // It comes before the global tier has any use for these vectors, so it needs no locks.
   Decode(model, range_, shared_.regional());
+}
+
+void RegionalVectors::ResumeFromPublished(Floats kept) {
+  if (!kept.empty()) published_ = std::move(kept);
+  HW_CHECK(published_.size() == range_.count);
+  ForEachTile(shared_.tiles(), [&](const Tile& tile) {
+    std::ranges::copy(tile.values.Of(published_), tile.values.Of(shared_.regional()).begin());
+  });
 }
 
 double RegionalVectors::ParameterSquares() {

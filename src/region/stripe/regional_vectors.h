@@ -33,6 +33,10 @@ class RegionalVectors {
   void PublishExactly();
   // R = `model`.
   void Resume(const WeightedUpdate& model);
+  // R = P, which is `kept` unless that is empty.
+  void ResumeFromPublished(Floats kept);
+  // No pass may follow.
+  Floats TakePublished() { return std::move(published_); }
 
   // A portion of P, losslessly.
   [[nodiscard]] EncodedModel EncodePublished(std::uint32_t portion, std::uint32_t portions) const;

@@ -118,6 +118,7 @@ bool SiteConnection::Takes(const proto::FromSite& message) {
 
 void SiteConnection::Place(const proto::FromSite& message, Bytes& body) {
   if (incoming_ && !message.chunk().runs().empty()) body = pool_.Take();
+  inside_chunk_ = message.has_chunk();
 }
 
 void SiteConnection::TakeFirst(const proto::FromSite& message) {
@@ -152,6 +153,7 @@ Status SiteConnection::OnFrame(const proto::FromSite& message, Bytes& body) {
 
 Status SiteConnection::TakeChunk(const proto::Chunk& chunk, Bytes& body) {
   if (!incoming_) return Error{ErrorCode::kInvalid, "a chunk came without credit"};
+  inside_chunk_ = false;
   HW_TRY(incoming_->upload.Add(chunk, std::exchange(body, {})));
   AllowTime();
   if (chunk.last()) {
@@ -159,6 +161,8 @@ Status SiteConnection::TakeChunk(const proto::Chunk& chunk, Bytes& body) {
     Incoming done = *std::exchange(incoming_, std::nullopt);
     LimitFrames();
     done.on_uploaded(done.upload.Take());
+  } else if (incoming_->on_progress) {
+    incoming_->on_progress(incoming_->upload.Take());
   }
   return {};
 }
@@ -182,6 +186,10 @@ void SiteConnection::QueueChunk(Outgoing& outgoing) {
 }
 
 void SiteConnection::OnTick() {
+  if (incoming_ && inside_chunk_ && SinceDataArrived(descriptor_) < 2 * HeartbeatPeriod(silence_)) {
+    AllowTime();
+    if (incoming_->on_progress) incoming_->on_progress({});
+  }
   if (awake() > read_by_ || writing_for() > kStallSilences * silence_) {
     Drop("its transfer stalled");
   } else if (welcomed_ && !finishing_ && queued() <= 1) {

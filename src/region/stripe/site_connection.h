@@ -39,6 +39,8 @@ class SiteConnection : public FrameLoop<proto::FromSite, proto::ToSite> {
   struct Incoming {
     Upload upload;
     std::function<void(StagedPart)> on_uploaded;
+    // If set, it gets the chunks before the last as they come, and nothing while one is arriving.
+    std::function<void(StagedPart)> on_progress;
   };
 
   // It holds `slot` for as long as it lives.
@@ -84,6 +86,7 @@ class SiteConnection : public FrameLoop<proto::FromSite, proto::ToSite> {
 
   std::optional<Outgoing> outgoing_;
   std::optional<Incoming> incoming_;
+  bool inside_chunk_ = false;  // Its body is on its way in.
   bool greeted_ = false;
   bool data_only_ = false;
   bool welcomed_ = false;  // Heartbeats may follow.

@@ -31,7 +31,7 @@ void StripeModel::Reset(const Layout& layout) {
   vectors_.emplace(layout, stripe_, stripes_, codec_, rule_);
 }
 
-StripeModel::Done StripeModel::Run(const Work& work) {
+StripeModel::Done StripeModel::Run(const Work& work, Floats kept) {
   using Pass = proto::RegionPass;
   const Pass& pass = work.pass;
   if (pass.kind() == Pass::NOTHING) return {};
@@ -41,7 +41,11 @@ StripeModel::Done StripeModel::Run(const Work& work) {
   vectors.shared().Follow(
       {pass.after_seal().sequence(), CodecOf(pass.after_seal(), pass.after_seal().dither())});
   decay_.Follow(pass.after_seal().sequence());
-  if (pass.kind() == Pass::RESUME) vectors.Resume(work.updates.at(0));
+  if (pass.kind() == Pass::RESUME && work.updates.empty()) {
+    vectors.ResumeFromPublished(std::move(kept));
+  } else if (pass.kind() == Pass::RESUME) {
+    vectors.Resume(work.updates.front());
+  }
 
   Done done;
   if (pass.measure()) done.report.set_parameter_squares(vectors.ParameterSquares());

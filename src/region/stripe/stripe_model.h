@@ -48,7 +48,9 @@ class StripeModel {
   void Edit(std::span<const Tile> tiles, const RegionalStripe::Change& change) {
     vectors_.value().shared().Edit(tiles, change);
   }
-  Done Run(const Work& work);
+  // A RESUME with no update goes on from the `kept` P of an earlier shift, or else from its own.
+  Done Run(const Work& work, Floats kept = {});
+  Floats TakePublished() { return vectors_.value().TakePublished(); }
 
  private:
   [[nodiscard]] FirstWeights FirstWeightsOf(const Work& work) const;

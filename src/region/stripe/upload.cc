@@ -15,8 +15,11 @@ Error Malformed(std::string message) { return {ErrorCode::kInvalid, std::move(me
 }  // namespace
 
 Upload::Upload(std::shared_ptr<const std::vector<HeldRun>> holds, std::uint64_t parameter_values,
-               Codec codec)
-    : codec_(codec), parameter_values_(parameter_values), holds_(std::move(holds)) {}
+               Codec codec, std::size_t given_runs)
+    : codec_(codec),
+      parameter_values_(parameter_values),
+      holds_(std::move(holds)),
+      next_(given_runs) {}
 
 Status Upload::Add(const proto::Chunk& chunk, Bytes body) {
   EncodedChunk staged;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <mutex>
+#include <utility>
 #include <vector>
 
 #include "headwater/result.h"
@@ -14,14 +15,16 @@ namespace headwater::regional {
 
 class Upload {
  public:
-  // `holds` is what the rank holds of the stripe. `parameter_values` is the whole model's.
+  // `holds` is what the rank holds of the stripe. `parameter_values` is the whole model's. The
+  // first `given_runs` don't come.
   Upload(std::shared_ptr<const std::vector<HeldRun>> holds, std::uint64_t parameter_values,
-         Codec codec);
+         Codec codec, std::size_t given_runs = 0);
 
   // Fails if the chunk isn't what had to come next. Values that aren't finite only mark the part.
   Status Add(const proto::Chunk& chunk, Bytes body);
 
-  StagedPart Take() { return std::move(part_); }
+  // What has been added since the last call.
+  StagedPart Take() { return std::exchange(part_, {}); }
 
  private:
   void TakePatches(const HeldRun& run, ByteView codes);
