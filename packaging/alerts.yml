@@ -25,7 +25,7 @@ groups:
 
       # The two rules above need a live process to speak.
       - alert: HeadwaterAllDown
-        expr: max(up{job="headwater"}) == 0
+        expr: max(up{job="headwater"} or 0 * max_over_time(up{job="headwater"}[1d])) == 0
         for: 2m
         labels: {severity: page}
         annotations:

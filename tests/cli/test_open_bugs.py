@@ -2,17 +2,15 @@
 
 import shutil
 import time
-from contextlib import ExitStack
 from pathlib import Path
 
 import numpy as np
 from backups import STORED, ShapedRun, back_up
 from command import REGIONS, eventually, objects, output
-from headwater import ArraySite, HeadwaterError, Reader
+from headwater import ArraySite
 from hubs import Hubs, SharingHubs, SufferingHub
 from known_bug import known_bug
 from local_run import LocalRun, step_until
-from readers import credential_of
 from safetensors.numpy import save_file
 
 
@@ -29,20 +27,6 @@ def test_status_does_not_count_a_voter_that_is_cut_off(tmp_path):
             for _ in range(10):
                 assert "3 of 3 replicas vote" not in output("status", hubs.folder)
                 hubs.advance("north")
-
-
-def test_a_hub_serves_a_hundred_readers(tmp_path):
-    with LocalRun(tmp_path / "run", regions=["north"]) as run, ExitStack() as held:
-        run.join(ArraySite, {"w": np.zeros(8, np.float32)})
-
-        def hold(readers, timeout_s):
-            for _ in range(readers):
-                reader = Reader(run.addresses["north"], credential_of(run), timeout_s=timeout_s)
-                held.enter_context(held.enter_context(reader).hold(0))
-
-        hold(50, 120)
-        with known_bug("the limit counts connections, and a hold takes two", HeadwaterError):
-            hold(50, 5)
 
 
 def test_a_drain_outlasts_the_stop_of_a_worker(tmp_path):

@@ -103,3 +103,11 @@ class Pods(Hubs):
             return None
         finally:
             probe.close()
+
+
+def rendered(folder):
+    return render(f"--set-file=cluster={folder}/cluster.toml", "--set=leastVoters=1")
+
+
+def file_of_pods(folder):
+    return rendered(folder)["ConfigMap"]["run"]["data"]["cluster.toml"]

@@ -188,11 +188,14 @@ TEST_F(ReaderTest, ReadsAndHoldsNeedNoOldEntries) {
 
 TEST_F(ReaderTest, ReadersPastTheLimitAreTurnedAway) {
   std::vector<std::unique_ptr<Reader>> readers;
-  while (readers.size() < ReaderService::kMaxReaders) {
+  while (std::ssize(readers) < ReaderService::kMaxConnections) {
     ASSERT_TRUE(readers.emplace_back(Open())->Newest().ok());
   }
   EXPECT_EQ(Open()->Newest().error().code, ErrorCode::kUnavailable);
+  EXPECT_THAT(Open()->Newest().error().message, testing::HasSubstr("which is the limit"));
   EXPECT_TRUE(readers.front()->Newest().ok());
+  hub_.OpenAs({"run", Role::kOperator, "", ""});
+  EXPECT_TRUE(Open()->Newest().ok());
 }
 
 TEST_F(ReaderTest, MangledQuestionsCostOnlyTheirOwnConnection) {

@@ -11,24 +11,28 @@
 {{- range $place, $region := $cluster.region }}
   {{- $known = append $known $region.name }}
   {{- if dig "replica" (lt $place 8) $region }}{{ $voters = add1 $voters }}{{ end }}
-  {{- with $region.caps }}
+  {{- if hasKey $region "caps" }}
     {{- /* They must be an inline table, which toToml can't write. */}}
-    {{- $_ := set $caps (print "caps of " $region.name) (toJson . | replace "\":" "\"=") }}
+    {{- $pairs := list }}
+    {{- range $site, $cap := $region.caps }}{{ $pairs = append $pairs (print (toJson $site) "=" (toJson $cap)) }}{{ end }}
+    {{- $_ := set $caps (print "caps of " $region.name) (print "{" (join "," $pairs) "}") }}
     {{- $_ := set $region "caps" (print "caps of " $region.name) }}
   {{- end }}
   {{- $here := and (not $region.removed) (or (not $.Values.regions) (has $region.name $.Values.regions)) }}
   {{- range $number, $machine := default (list $region) $region.machine }}
     {{- $name := printf "%s-%s-%d" $.Release.Name $region.name $number | lower | replace "_" "-" | replace "." "-" }}
     {{- $ports := dict }}
+    {{- $has6 := contains "[" (print $machine.hub_address $machine.site_address $machine.peer_address) }}
+    {{- $any := ternary "[::]:" "0.0.0.0:" $has6 }}
     {{- range $kind := list "hub" "site" "peer" }}
       {{- with get $machine (print $kind "_address") }}
         {{- $port := splitList ":" . | last }}
         {{- $_ := set $ports $kind $port }}
-        {{- $_ := set $machine (print $kind "_listen") (print "0.0.0.0:" $port) }}
+        {{- $_ := set $machine (print $kind "_listen") (print $any $port) }}
         {{- if hasPrefix "127.0.0.1:" . }}{{ $_ := set $machine (print $kind "_address") (print $name ":" $port) }}{{ end }}
       {{- end }}
     {{- end }}
-    {{- $_ := set $machine "metrics_address" (print "0.0.0.0:" $.Values.metricsPort) }}
+    {{- $_ := set $machine "metrics_address" (print $any $.Values.metricsPort) }}
     {{- if $here }}
       {{- if or (gt (len $name) 52) (has $name $names) }}
         {{- fail (printf "the name %s has over 52 characters, or fits two regions; rename the release or the region" $name) }}

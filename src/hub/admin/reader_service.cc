@@ -50,12 +50,23 @@ class Conversation {
         config_(config),
         model_reads_(model_reads) {}
 
-  void Run() {
+  void Run(bool is_served) {
     asio::post(channel_->executor(),
                [channel = channel_] { channel->LimitFrames(kMaxQuestionBytes, 0); });
     proto::Question question;
     Bytes body;
-    while (Await([&] { return channel_->Read(question, body); }).ok() && Reply(question).ok()) {
+    const auto is_asked = [&] {
+      return Await([&] { return channel_->Read(question, body); }).ok();
+    };
+    while (is_served && is_asked() && Reply(question).ok()) {
+    }
+    if (!is_served && is_asked()) {
+      std::ignore = Send(FailureOf(
+          {ErrorCode::kUnavailable,
+           fmt::format(
+               "this machine has {} readers' connections, which is the limit. A reader that "
+               "holds a version takes two",
+               ReaderService::kMaxConnections)}));
     }
     CloseSoon(channel_);
   }
@@ -391,14 +402,24 @@ ReaderService::~ReaderService() { Stop(); }
 void ReaderService::Serve(std::shared_ptr<Channel> channel) {
   const std::lock_guard lock(mutex_);
   sessions_.remove_if([](const Session& session) { return session.finished.load(); });
-  if (stopped_ || sessions_.size() >= kMaxReaders) {
+  const Role role = channel->peer().role;
+  const bool is_operators = role != Role::kSite && role != Role::kReader;
+  const auto has_room = [&](bool is_served) {
+    return kMaxConnections > std::ranges::count_if(sessions_, [&](const Session& each) {
+             return each.is_operators == is_operators && each.is_served == is_served;
+           });
+  };
+  const bool is_served = has_room(true);
+  if (stopped_ || !has_room(is_served)) {
     channel->Close();
     return;
   }
   Session& session = sessions_.emplace_back();
   session.channel = channel;
+  session.is_operators = is_operators;
+  session.is_served = is_served;
   session.thread = std::jthread([this, &session, channel = std::move(channel)]() mutable {
-    Conversation(std::move(channel), hub_, stripe_, config_, model_reads_).Run();
+    Conversation(std::move(channel), hub_, stripe_, config_, model_reads_).Run(session.is_served);
     session.finished = true;
   });
 }

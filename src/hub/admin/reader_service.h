@@ -17,7 +17,8 @@ namespace headwater {
 // Each reader gets a thread, since HubView's calls block and the channels' threads serve sites.
 class ReaderService {
  public:
-  static constexpr std::size_t kMaxReaders = 128;
+  // For 128 readers that each hold a version. Operators have as many again, so they always get in.
+  static constexpr std::ptrdiff_t kMaxConnections = 256;
   // Transfers at once. They share the threads and the link that serve sites.
   static constexpr int kMaxModelReads = 4;
 
@@ -36,6 +37,8 @@ class ReaderService {
  private:
   struct Session {
     std::weak_ptr<Channel> channel;
+    bool is_operators = false;
+    bool is_served = false;  // If not, it is only told of the limit.
     std::atomic<bool> finished = false;
     std::jthread thread;
   };
