@@ -1,4 +1,4 @@
-# A site that had waited for samples trained on from old weights
+# A site that had waited for samples trained on from old weights (open for NumPy)
 
 **Found by** an independent test that recorded a run, and one of the clients.
 
@@ -12,6 +12,10 @@
 A wait that ends with the data would so send what the loop wrote after its last step, such as a schedule-free optimizer's swap for evaluation.
 
 **What went wrong.** The first form merged only if the wait ended with a batch. Its tests passed, but the first case didn't: there the set ends, and the loop goes on to another.
+
+**Undone for NumPy.** An independent test of this fix had a loop that computes on its own copy, as with JAX, and reads the arrays back after each `step`. Its next step wrote the old weights over the merge, which erased the other sites' confirmed work.
+That is worse than a refused update, whose samples come again. Until the merge, such a loop and one that works in place make the same calls and writes. Afterwards they differ only by the merge's size beside a step, and a small merge would be lost unnoticed.
+Hiding the merge until the next step would pass a stale step for fresh. A PyTorch optimizer steps the very tensors that the site merges into, so the fix stays there.
 
 **Limits.** There is no merge while the loop holds a batch of another set, since it may be between a forward and a backward pass. Nor is there one if another thread takes the batch. That update may still be stale, and its samples then come again.
 

@@ -101,21 +101,11 @@ class ArraySite(Site):
         with self._timed():
             plan = Plan(*self._native.plan())
             if plan.refused_update or (plan.seal and self._may_have_open_work):
-                self._make_empty_step(plan._replace(merge=False))
-
-    def _merge(self, is_in_step: bool) -> None:
-        with self._timed():
-            plan = Plan(*self._native.plan())
-            if plan.writes and not is_in_step:
-                self._make_empty_step(plan._replace(seal=False))
-
-    def _make_empty_step(self, plan: Plan) -> None:
-        if self._marks_steps:  # A load since the last step is no work.
-            self._native.before_update()
-        self._count_empty_step()
-        self._native.step(0, plan)
-        self._may_have_open_work &= not (plan.seal or plan.refused_update)
-        self._sample_before = self._sample.copy()
+                if self._marks_steps:  # A load since the last step is no work.
+                    self._native.before_update()
+                self._count_empty_step()
+                self._native.step(0, plan._replace(merge=False))
+                self._may_have_open_work = False
 
     def _shares_of(self, decay: float | Mapping[str, float]) -> list[float]:
         if not isinstance(decay, Mapping):

@@ -81,7 +81,6 @@ class Site:
         self._lock = threading.RLock()  # Another thread may leave, as when the program ends.
         self._steps = 0  # The loop's.
         self._empty_steps: list[int] = []  # Those that the site made itself, numbered among all.
-        self._loops_thread = threading.current_thread()
         self._tokens = 0
         self._counted_unit = "tokens"
         self._losses: list[SupportsFloat] = []
@@ -339,13 +338,7 @@ class Site:
         raise NotImplementedError
 
     def _after_wait(self) -> None:
-        """The run has gone on meanwhile, so the next step must not start from the old weights."""
-        if threading.current_thread() is self._loops_thread:
-            self._merge(any(each.is_in_step() for each in self._supplies.copy()))
-
-    def _merge(self, is_in_step: bool) -> None:
-        """It does nothing while the loop may be working on a step."""
-        raise NotImplementedError
+        """The run has gone on meanwhile. A site merges here if no copy of the loop's can undo it."""
 
     def _end_open_step(self) -> None:
         """The loop has nothing more to train, so an optimizer that is still due has sat out."""
@@ -392,7 +385,6 @@ class Site:
             supply.on_step(has_tokens=tokens > 0)
         self._ending.note_step()
         self._steps += 1
-        self._loops_thread = threading.current_thread()
         self._tokens += tokens
         self._record_step(tokens)
 

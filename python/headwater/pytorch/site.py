@@ -3,6 +3,7 @@
 import dataclasses
 import enum
 import os
+import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
@@ -97,6 +98,7 @@ class TorchSite(Site):
         # GradScaler may skip one.
         self._turns: list[bool] = []
         self._lacks_step = False  # The last one was dropped.
+        self._loops_thread = threading.current_thread()
         self._is_editing = False
         self._lacks_edit = False  # The last one isn't in the library's copy.
         self._has_open_work = False  # The library has steps that it hasn't sealed.
@@ -262,7 +264,7 @@ class TorchSite(Site):
 
     def after_step(self, optimizer: Optimizer) -> None:
         with self._timed(), ExitStack() as scope:
-            self._phase = Phase.WRITING
+            self._phase, self._loops_thread = Phase.WRITING, threading.current_thread()
             tokens = self._count(self.tokens_per_step)
             scope.enter_context(self._stopping_on_error())
             self._unseen.forget()  # A closure's passes are a part of the step.
@@ -428,7 +430,10 @@ class TorchSite(Site):
         with self._timed(), self._stopping_on_error():
             self._make_empty_step(may_seal=True)
 
-    def _merge(self, is_in_step: bool) -> None:
+    def _after_wait(self) -> None:
+        if threading.current_thread() is not self._loops_thread:
+            return
+        is_in_step = any(each.is_in_step() for each in self._supplies.copy())
         with self._timed(), self._stopping_on_error():
             if self._ranks.most(is_in_step or bool(self._turns)):
                 return
