@@ -338,7 +338,7 @@ class Site:
         raise NotImplementedError
 
     def _after_wait(self) -> None:
-        """The run has gone on meanwhile. A site merges here if no copy of the loop's can undo it."""
+        """The run has gone on meanwhile. A site merges here if the loop can't undo that."""
 
     def _end_open_step(self) -> None:
         """The loop has nothing more to train, so an optimizer that is still due has sat out."""
