@@ -12,6 +12,14 @@ namespace {
 
 using Words = std::vector<std::string>;
 
+// Empty unless the file removes a voter.
+std::string AgainstRemoval(const ClusterConfig& running, const ClusterConfig& wanted, RegionId id) {
+  if (running.regions[id].removed || !wanted.regions[id].removed || !running.voters().has(id))
+    return {};
+  return fmt::format("'{}' can't be removed while it votes: run `headwater demote` first",
+                     running.regions[id].name);
+}
+
 std::string ForbiddenChange(const ClusterConfig& running, const ClusterConfig& wanted) {
   if (wanted.run != running.run) return "run can't change";
   if (wanted.backup != running.backup) return "backup can't change, so this is another run's file";
@@ -31,9 +39,10 @@ std::string ForbiddenChange(const ClusterConfig& running, const ClusterConfig& w
           "`headwater promote` and `demote` change the voters",
           before.name);
     }
-    if (!before.removed && wanted.regions[id].removed && running.voters().has(id)) {
-      return fmt::format("'{}' can't be removed while it votes: run `headwater demote` first",
-                         before.name);
+    // Perhaps only an added region can tell this hub that the voters have changed.
+    if (std::string cause = AgainstRemoval(running, wanted, id);
+        !cause.empty() && wanted.regions.size() == running.regions.size()) {
+      return cause;
     }
     if (before.removed && !wanted.regions[id].removed) {
       return fmt::format("'{}' must stay removed: it can come back under a new name", before.name);
@@ -130,8 +139,12 @@ ConfigChange ChangeConfig(const ClusterConfig& running, const ClusterConfig& wan
   change.config.regions[self].machines = running.regions[self].machines;
   Words taken;
   for (RegionId id = 0; id < wanted.regions.size(); ++id) {
-    const RegionConfig& region = change.config.regions[id];
+    RegionConfig& region = change.config.regions[id];
     if (id < running.regions.size()) {
+      if (std::string cause = AgainstRemoval(running, wanted, id); !cause.empty()) {
+        region.removed = false;
+        change.refused = std::move(cause);
+      }
       Describe(running.regions[id], region, taken);
     } else {
       taken.push_back(fmt::format("'{}' is added", region.name));

@@ -28,7 +28,8 @@ std::vector<StartKey> StartKeys(const ClusterConfig& config);
 std::uint32_t DigestOfCaps(const RegionConfig& region);
 
 // Takes budgets, caps, other regions' machines, and regions that don't vote being appended or
-// removed. From a file that describes another run, or changes who votes, it takes nothing.
+// removed. From a file that describes another run, or changes who votes, it takes nothing. But
+// if it adds regions, only a voter's removal waits.
 ConfigChange ChangeConfig(const ClusterConfig& running, const ClusterConfig& wanted, RegionId self);
 
 }  // namespace headwater

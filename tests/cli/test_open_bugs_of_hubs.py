@@ -51,19 +51,6 @@ def test_a_rebooted_survivor_with_a_spare_gives_a_backup(tmp_path):
             assert done.returncode == 0, done.stderr
 
 
-def test_a_spare_that_starts_alone_knows_of_a_third_voter(tmp_path):
-    settings = "beat = 0.3\ntakeover_s = 2"
-    with SharingHubs(tmp_path, settings, spares=1, non_voters=["west"]) as hubs:
-        hubs.begin("north")
-        output("promote", hubs.folder, "--region=west", "--timeout-s=60")
-        hubs.advance("west")
-        hubs.kill("east")
-        hubs.serve("east", 1)
-        hubs.logs("east@1", "it is a spare")
-        with known_bug("it goes by the cluster file's two voters"):
-            eventually(lambda: "holding stripe 0" in hubs.log("east@1"), 15)
-
-
 def test_a_run_of_one_voter_gains_another(tmp_path):
     with SharingHubs(tmp_path, "beat = 0.3", non_voters=["east", "west"]) as hubs:
         hubs.begin("north")

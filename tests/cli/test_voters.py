@@ -88,3 +88,16 @@ def test_all_voters_are_replaced_and_a_spare_and_an_old_disk_find_the_new_ones(t
         hubs.kill("perth")
         hubs.advance("cairo")
         assert before and before.items() <= digests(hubs, "cairo").items()
+
+
+def test_a_spare_that_starts_alone_knows_of_a_third_voter(tmp_path):
+    settings = "beat = 0.3\ntakeover_s = 2"
+    with SharingHubs(tmp_path, settings, spares=1, non_voters=["west"]) as hubs:
+        hubs.begin("north")
+        output("promote", hubs.folder, "--region=west", "--timeout-s=60")
+        hubs.advance("west")
+        hubs.kill("east")
+        hubs.serve("east", 1)
+        hubs.logs("east@1", "it is a spare")
+        hubs.logs("east@1", "holding stripe 0")
+        eventually(lambda: hubs.status("east").get("voting"))

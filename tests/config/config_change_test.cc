@@ -79,6 +79,19 @@ TEST_F(ConfigChangeTest, RemovesARegionOnlyIfItHasNoVoteByTheLedger) {
   EXPECT_THAT(Change().refused, HasSubstr("'south' can't be removed while it votes"));
 }
 
+TEST(StaleFiles, AHubThatMissedAReplacementTakesTheNewVoterFromTheFile) {
+  const ClusterConfig running{.regions = {{"a"}, {"b"}, {"c"}}};
+  ClusterConfig wanted = running;
+  wanted.regions.push_back({.name = "d", .replica = false});
+  wanted.regions[0].removed = true;
+  ConfigChange change = ChangeConfig(running, wanted, 2);
+  EXPECT_EQ(change.config.regions.size(), 4);
+  EXPECT_EQ(change.taken, "'d' is added");
+  EXPECT_THAT(change.refused, HasSubstr("'a' can't be removed while it votes"));
+  change.config.later_voters = Voters::Of({1, 2, 3}, 2);
+  EXPECT_EQ(ChangeConfig(change.config, wanted, 2).taken, "'a' is removed");
+}
+
 TEST(ConfigEditTest, SetsAKeyAndKeepsTheRest) {
   std::string text = WithRegionKey(std::string(kFile), 0, "budget_mbit_s", "7.7");
   EXPECT_THAT(text, HasSubstr("\nbudget_mbit_s = 7.7  # Paid for.\n"));

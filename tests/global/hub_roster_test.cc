@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "global/leader/leavers.h"
 #include "global/leader/slice_plan.h"
 
@@ -68,6 +70,55 @@ TEST_F(HubRosterTest, ANewRegionCountsOnlyWhileEveryHubKnowsIt) {
   EXPECT_THAT(roster_.live_regions(), ElementsAre(0, 1, 2));
   Hear({3, 2, 3});
   EXPECT_FALSE(roster_.facts(2).live);
+}
+
+// Each hub's file has so many regions, and a hub with none is down.
+std::vector<RegionId> LiveWith(const std::vector<std::uint32_t>& known, const Voters& voters,
+                               std::uint32_t granted) {
+  ClusterConfig config;
+  for (RegionId id = 0; id < known.size(); ++id) config.regions.push_back({.replica = voters.has(id)});
+  HubRoster roster(config, Instant(1h));
+  for (RegionId id = 0; id < known.size(); ++id) {
+    proto::Report report;
+    report.set_nonce(1);
+    report.set_voting(voters.has(id));
+    report.set_regions(known[id]);
+    if (known[id] > 0) roster.Take(id, report, Instant(1h));
+  }
+  roster.SetGranted(granted);
+  roster.SetTime(Instant(1h));
+  return roster.live_regions();
+}
+
+TEST(StaleFiles, AHubWithoutAVoteShutsNoVoterOut) {
+  EXPECT_THAT(LiveWith({4, 4, 4, 4}, Voters::Of({0, 1, 3}), 0), ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(LiveWith({4, 4, 3, 4}, Voters::Of({0, 1, 3}), 0), ElementsAre(0, 1, 3));
+}
+
+TEST(StaleFiles, AVoterShutsAWorkingRegionOutOnlyIfTheMajorityNeedsIt) {
+  EXPECT_THAT(LiveWith({4, 4, 3, 4}, Voters::Of({0, 1, 2}), 4), ElementsAre(0, 1, 3));
+  EXPECT_THAT(LiveWith({4, 0, 3, 4}, Voters::Of({0, 1, 2}), 4), ElementsAre(0, 2));
+  EXPECT_THAT(LiveWith({4, 4, 3, 0}, Voters::Of({0, 1, 2}), 4), ElementsAre(0, 1, 2));
+}
+
+TEST(StaleFiles, LiveHubsKnowEachOtherAndThoseWithoutAVoteNeverCostTheMajority) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  for (int trial = 0; trial < 20'000; ++trial) {
+    const Voters voters{.regions = 1 + random() % 127};
+    std::vector<std::uint32_t> known(7);
+    std::vector<std::uint32_t> of_voters(7);
+    for (std::uint32_t id = 0; id < 7; ++id) {
+      if (random() % 5 > 0) known[id] = random() % 2 == 0 ? 7 : id + 1 + random() % (7 - id);
+      if (voters.has(id)) of_voters[id] = known[id];
+    }
+    const std::uint32_t granted = random() % 8;
+    const auto has_majority = [&](const std::vector<RegionId>& live) {
+      return std::ranges::count_if(live, std::bind_front(&Voters::has, voters)) >= voters.majority();
+    };
+    const std::vector<RegionId> live = LiveWith(known, voters, granted);
+    for (const RegionId id : live) ASSERT_GT(known[id], live.back());
+    ASSERT_TRUE(has_majority(live) || !has_majority(LiveWith(of_voters, voters, granted))) << trial;
+  }
 }
 
 TEST_F(HubRosterTest, ARemovedRegionIsLeavingAndIsGoneOnlyOnceSilent) {

@@ -1,41 +1,11 @@
 // The open bugs of the agreement and the leader. A test moves to its subject's file with its fix.
 #include <gmock/gmock.h>
 
-#include "config/config_change.h"
-#include "global/leader/hub_roster.h"
 #include "global/scripted_cluster.h"
 #include "main/known_bug.h"
 
 namespace headwater {
 namespace {
-
-using namespace std::chrono_literals;
-
-TEST(StaleFiles, KnownBugAHubWithoutAVoteShutsNoVoterOut) {
-  const ClusterConfig config{.regions = {{"a"}, {"b"}, {.name = "c", .replica = false}, {"d"}}};
-  const auto last_voter_counts = [&](std::uint32_t known_to_c) {
-    HubRoster roster(config, Instant(1h));
-    for (RegionId region = 0; region < 4; ++region) {
-      proto::Report report;
-      report.set_nonce(1);
-      report.set_regions(region == 2 ? known_to_c : 4);
-      roster.Take(region, report, Instant(1h));
-    }
-    roster.SetTime(Instant(1h));
-    return roster.live(3);
-  };
-  ASSERT_TRUE(last_voter_counts(4));
-  KnownBug([&] { EXPECT_TRUE(last_voter_counts(3)); });
-}
-
-TEST(StaleFiles, KnownBugAHubThatMissedAReplacementTakesTheNewVoterFromTheFile) {
-  const ClusterConfig running{.regions = {{"a"}, {"b"}, {"c"}}};
-  ClusterConfig wanted = running;
-  wanted.regions.push_back({.name = "d", .replica = false});
-  ASSERT_EQ(ChangeConfig(running, wanted, 2).config.regions.size(), 4);
-  wanted.regions[0].removed = true;
-  KnownBug([&] { EXPECT_EQ(ChangeConfig(running, wanted, 2).config.regions.size(), 4); });
-}
 
 TEST(OtherHistories, KnownBugAHubStopsThoughItsOwnVotersWereReplaced) {
   for (const bool is_replaced : {false, true}) {

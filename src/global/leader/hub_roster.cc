@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "agreement/quorum.h"
 #include "base/convert.h"
@@ -78,11 +79,30 @@ void HubRoster::SetTime(Instant now) {
   if (static_cast<std::size_t>(voices) <= replicas_.size() / 2) clock_.Skip(now);
   clock_.Advance(now);
   now_ = now;
+  const std::uint32_t least = RegionsToKnow();
   known_to_all_ = size();
   for (RegionId region = 0; region < size(); ++region) {
-    if (!heard(region) || removed(region) || !report(region).has_regions()) continue;
-    known_to_all_ = std::min(known_to_all_, report(region).regions());
+    if (heard(region) && known_to(region) >= least)
+      known_to_all_ = std::min(known_to_all_, known_to(region));
   }
+}
+
+std::uint32_t HubRoster::known_to(RegionId region) const {
+  return report(region).has_regions() && !removed(region) ? report(region).regions() : size();
+}
+
+// Up to the last one that is heard and takes part, unless the majority needs a voter that lacks it.
+std::uint32_t HubRoster::RegionsToKnow() const {
+  for (std::uint32_t count = size(); count > 0; --count) {
+    const RegionId last = count - 1;
+    if (!heard(last) || removed(last) || (count > granted_ && !config_.voters().has(last))) continue;
+    const auto voters = std::ranges::count_if(replicas_, [&](RegionId region) {
+      return region < size() && heard(region) && known_to(region) >= count &&
+             report(region).voting() && !report(region).disk_failing();
+    });
+    if (std::cmp_greater(voters, replicas_.size() / 2)) return count;
+  }
+  return 0;
 }
 
 bool HubRoster::settled() const {
@@ -95,7 +115,7 @@ bool HubRoster::settled() const {
 }
 
 bool HubRoster::live(RegionId region) const {
-  if (region >= known_to_all_) return false;
+  if (region >= known_to_all_ || known_to(region) < known_to_all_) return false;
   // A run's only replica goes on by itself when it loses the others.
   const bool cut_off = report(region).stripe_cut_off() && replicas_ != std::vector{region};
   return heard(region) && !cut_off;

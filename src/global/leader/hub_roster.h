@@ -22,13 +22,16 @@ class HubRoster {
 
   // Ignores a report that is malformed or overtaken. Returns whether it shows a new process.
   bool Take(RegionId region, const proto::Report& report, Instant now);
+  // The first so many regions may have had work in the run.
+  void SetGranted(std::uint32_t regions) { granted_ = regions; }
   // Call before any of the questions below.
   void SetTime(Instant now);
 
   [[nodiscard]] std::uint32_t size() const { return static_cast<std::uint32_t>(members_.size()); }
   // Whether every hub that runs has had the time to report to this leader.
   [[nodiscard]] bool settled() const;
-  // Heard lately. A new region counts only once every other hub knows it.
+  // Heard lately. All live hubs know of each other. So a new region waits until every other hub
+  // knows it, and from its grant or vote on, a hub that doesn't is the one to be left out.
   [[nodiscard]] bool live(RegionId region) const;
   // Heard lately by the real clock. Unlike `live`, it also ends while the leader hears no majority.
   [[nodiscard]] bool speaks(RegionId region, Instant now) const;
@@ -70,12 +73,16 @@ class HubRoster {
 
   [[nodiscard]] bool heard(RegionId region) const;
   [[nodiscard]] bool removed(RegionId region) const { return config_.regions[region].removed; }
+  // How many regions its cluster file has.
+  [[nodiscard]] std::uint32_t known_to(RegionId region) const;
+  [[nodiscard]] std::uint32_t RegionsToKnow() const;
   void CompareDigests(RegionId region, const Attestation& applied);
 
   const ClusterConfig& config_;
   std::vector<RegionId> replicas_;
   std::vector<Member> members_;
   std::uint32_t known_to_all_ = 0;  // How many regions.
+  std::uint32_t granted_ = 0;
   std::optional<RegionId> former_leader_;
   Instant started_at_;
   Instant now_;

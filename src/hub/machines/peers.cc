@@ -204,7 +204,7 @@ void Peers::Tick() {
         "this machine reaches no other region and a spare does, so it gives up its stripe");
   }
   if (const std::optional<StripeId> stripe = placement_.StripeToScout()) scout_.Search(*stripe);
-  if (placement_.AsksAboutHead()) scout_.Search(0);
+  if (placement_.AsksAboutHead() || placement_.AsksAboutVoters()) scout_.Search(0);
   const std::optional<Claim> claim = placement_.stance().claim;
   if (claim && own_start_ == 0) own_start_ = newest_start_;
   if (offer_ && (!claim || offer_->link->ended())) DropOffer();

@@ -269,6 +269,10 @@ bool Placement::AsksAboutHead() const {
   return left > Duration() && left <= kTimeToAsk * rules_.takeover;
 }
 
+bool Placement::AsksAboutVoters() const {
+  return !rules_.head_may_move && stance().willing && !HolderOf(0);
+}
+
 std::optional<Shown> Placement::ShownElsewhere() const {
   Shown most;
   for (MachineId machine = 0; machine < rules_.machines; ++machine) {

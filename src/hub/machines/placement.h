@@ -134,6 +134,8 @@ class Placement {
   [[nodiscard]] std::optional<StripeId> StripeToScout() const;
   // Whether it will soon try again to replace a head that it can't hear, unless OnHeadWorks.
   [[nodiscard]] bool AsksAboutHead() const;
+  // Whether only LetHeadMove keeps it from a vacant stripe 0. No head can then tell it who votes.
+  [[nodiscard]] bool AsksAboutVoters() const;
   // The most that any other machine has shown as the head. Empty unless each is heard, and knows.
   [[nodiscard]] std::optional<Shown> ShownElsewhere() const;
   // Whether it has yet to serve its stripe since it took it, while a machine that may have the
