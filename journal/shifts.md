@@ -100,5 +100,4 @@ and three by scripted tests. One older mutant, of a stripe that starts again aft
 - A vote's write could wait for a lost worker, and be cast after one with an empty disk had come. We found it by reading. The vote is now checked again after its write.
 - While such a write waited, `status` got no answer, and the log blamed the disk. Two tests of real processes failed on that.
 
-**What is left.** A head that loses a worker in the middle of a vote, or must promise a new ballot without one, waits for the next worker. It is silent meanwhile, so it loses the lead, as it always used to.
-A vote could stop waiting, since it is checked again anyway, but the journal can't yet tell a vote from a promise.
+A vote [no longer waits](bugs/lost-worker-costs-the-lead.md) for a lost worker, and a head without one doesn't give a promise.

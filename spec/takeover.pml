@@ -14,6 +14,9 @@
 #ifndef WORDS
 #define WORDS 0        /* How often an operator vouches, truthfully, for a disk that recovers. */
 #endif
+#ifndef COUNTERS
+#define COUNTERS 1     /* Whether a head may start again on the same boot. */
+#endif
 
 #define HEADS (2 * N)  /* Head h belongs to replica h % N. */
 #define MAJORITY (N / 2 + 1)
@@ -33,6 +36,14 @@
 #define MAY_BE_HEAD(h) (N != 2 || h < N)
 #endif
 
+/* Rule: a spare that has yet to vote takes a word only once the old head has given up its counter. */
+#define RIVAL(h) head[(h + N) % HEADS]
+#ifdef ANY_WORD
+#define TAKES_WORD(h) true
+#else
+#define TAKES_WORD(h) (!head[h].takes_over || (RIVAL(h).stage != voting && !RIVAL(h).outbids))
+#endif
+
 mtype = { stopped, announcing, claiming, voting };
 
 typedef Note { byte epoch; byte tenure; bool intact; bool blank; bool voted };
@@ -43,6 +54,8 @@ typedef Head {
   bool blank;
   bool voted;
   bool vouched;
+  bool outbids;     /* It is vouched for by its counter, and not by an operator. */
+  bool takes_over;  /* It was empty when it claimed, and has not voted since. */
   byte epochs[N];   /* The newest that it knows of each replica. */
   byte tenures[N];
   Note heard[N]
@@ -60,6 +73,8 @@ hidden byte sure, any;
 inline begin_round(whose, next) {
   head[whose].stage = next;
   head[whose].vouched = head[whose].vouched && next == claiming;
+  head[whose].outbids = head[whose].outbids && next == claiming;
+  head[whose].takes_over = head[whose].takes_over && next != voting;
 #if WORDS > 0
   if
   :: next == voting -> voted_under[whose % N] = MAX(voted_under[whose % N], head[whose].tenure)
@@ -116,6 +131,8 @@ inline conclude(h) {
          MIN(doubtful, (head[h].stage == claiming && count == N && blanks <= R -> R - blanks : R));
   if
   :: head[h].stage == announcing && sure >= CLAIM_QUORUM ->
+     head[h].takes_over = WORDS > 0 &&
+         (head[h].takes_over || head[h].blank || head[h].tenure < head[h].tenures[h % N]);
      head[h].voted = any; head[h].blank = false;
 #ifdef NO_TENURES
      begin_round(h, voting)
@@ -205,19 +222,18 @@ init {
           }
        :: starts < STARTS && MAY_BE_HEAD(h) &&
           (N == 2 || head[h].stage == stopped || head[(h + N) % HEADS].epoch > 1) ->
+          select (other : 0 .. COUNTERS); skip;  /* Whether it has kept its counter. */
           d_step {
             starts++; newest[h % N]++;
             head[h].epoch = newest[h % N]; head[h].epochs[h % N] = newest[h % N];
-#ifdef OUTBID
-            /* A head whose counter proves its disk needs no word. */
-            any = head[h].stage == voting && head[h].tenure >= head[h].tenures[h % N];
-            begin_round(h, announcing);
-            head[h].vouched = any;
-#elif defined(COPY_VOTES)
+#ifdef COPY_VOTES
             /* Rule: however warm its copy is, a spare recovers as an empty disk does. */
             begin_round(h, voting); check();
 #else
+            /* A head whose counter proves its disk needs no word. */
+            any = head[h].stage == voting && head[h].tenure >= head[h].tenures[h % N];
             begin_round(h, announcing);
+            head[h].vouched = any && other; head[h].outbids = any && other;
 #endif
             skip
           }
@@ -232,7 +248,7 @@ init {
 #endif
        :: words < WORDS && (head[h].stage == announcing || head[h].stage == claiming) &&
           !head[h].blank && head[h].tenure >= MAX(head[h].tenures[h % N], voted_under[h % N]) &&
-          !head[h].vouched && !head[(h + N) % HEADS].vouched ->
+          !head[h].vouched && (!RIVAL(h).vouched || RIVAL(h).outbids) && TAKES_WORD(h) ->
           d_step {
             words++;
             /* Rule: with spares, a word doesn't end the rounds. */

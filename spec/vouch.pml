@@ -44,10 +44,12 @@ inline store() {
   disk.previous = disk.stamp; disk.stamp = stamps; disk.holds = disk.holds | BIT(stamps)
 }
 
-/* A chosen entry waits for no worker, and each may get its stamp late or never. */
+/* A chosen entry waits for no worker, and each may get its stamp late or never. So it is with a vote
+ * whose wait the head gives up. */
 inline learn() { store(); learned = stamps }
 
-/* Rule: a hub shows an entry's version only once every stripe has applied it, after its stamp. */
+/* Rule: a hub shows an entry's version only once every stripe has applied it, after its stamp. Such a
+ * vote counts only once every worker has the newest stamp. */
 inline serve() {
   count = 0;
   for (x : 0 .. OTHERS - 1) { count = count + (worker[x] && witnessed[x] == learned) }
@@ -55,7 +57,7 @@ inline serve() {
   count = WORKERS;
 #endif
   if
-  :: count == WORKERS -> acted = acted | BIT(learned)
+  :: count == WORKERS -> acted = acted | disk.holds
   :: else
   fi
 }

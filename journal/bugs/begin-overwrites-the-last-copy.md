@@ -18,3 +18,16 @@ Our first plan was to list the payloads as `verify` does, but that reads every b
 So a keeper no longer replaces a copy of another history. Each copy is marked with its ledger's origin, and one that doesn't match the head's is renamed and logged.
 That doesn't cover the store of a spare that had taken a stripe over, which is refused only after `format --again` or a new `init`.
 `test_a_spare_that_was_down_during_a_mistaken_format_keeps_its_copies` checks the copies, and is expected to fail for the second history.
+
+**Why no fix is possible while a spare may start late.** Take two runs with the same cluster file and credentials:
+
+1. The run is new. Its heads and workers are formatted on new machines, and its spares aren't set up yet.
+2. The run has versions. Its heads and workers are replaced by new machines and formatted, and its spares are down.
+
+Every machine that runs has the same files and gets the same messages in both, for ever. The first must begin, so the second does.
+
+| Tried on paper | Outcome |
+|---|---|
+| Wait for the spares only after `format --again` | New machines have no mark of a first format, so it misses this case. It also stops a deliberate new start with a spare down, which `test_a_spare_from_before_format_again_is_refused_and_fences_nobody` requires |
+| Note in the operator's folder that the run has begun | `format` runs on the hub's machine, with a copy of the file that may be from before |
+| Let the spare stop the new history when it returns | Both histories have acknowledged versions by then |

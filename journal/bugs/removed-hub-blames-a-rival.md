@@ -1,4 +1,4 @@
-# A hub that is paused during its region's removal blames a rival (open)
+# A hub that is paused during its region's removal blames a rival
 
 **Found by** an independent test of the operator's tools.
 
@@ -7,6 +7,6 @@ Its sites aren't told, and train on alone. It should tell them, and exit with 0.
 
 **Cause.** `AddClosure` closes the region with a grant. The hub takes that grant for a rival's, and ends before it has read the new file.
 
-**Left to try.** A grant without a nonce is a closure, so treat it as the removal.
+**Fix.** A grant without a nonce supersedes nobody. The hub runs on until it reads the file, and then stops as any removed hub does. That costs nothing.
 
-**Test.** `Removals.KnownBugAHubThatHearsOfItsClosureFirstBlamesNoRival` is expected to fail.
+**Test.** `Removals.AHubThatHearsOfItsClosureFirstBlamesNoRival`.

@@ -16,9 +16,13 @@ A head that is vouched for after such an announcement [recovers with a higher ep
 **A second fix.** A spare still announced itself on the reply of a replica that had died during its fetch. A reply now counts for 2 s there, so the head keeps its vote.
 `Recovery.ASpareDoesNotAnnounceItselfOnTheWordOfAReplicaThatHasSinceDied` shows it.
 
-**What is left.** The same stall if the third replica dies within those 2 s, or the two round trips after them, and the head returns. `status` then offers `vouch` for the head, or asks for the spare.
-`Recovery.KnownBugAHeadThatReturnsJustAfterItsSpareHasAnnouncedItselfVotesInABareMajority` is expected to fail.
+**What failed.** To let a head whose counter proves its disk outbid the spare with a bare majority. Spin finds no fault in that alone, but loses a chosen manifest once an operator may vouch (`ANY_WORD` in `spec/takeover.pml`).
+The spare's claim reaches one replica, and the other is down. The spare is vouched for, truthfully, and votes with the first. The head then returns beside the second, which knows only of the announcement.
 
-**What failed.** To let a head whose counter proves its disk outbid the spare with a bare majority. Spin finds no fault in that alone, but loses a chosen manifest once an operator may vouch (`OUTBID` in `spec/takeover.pml`).
-The spare's claim reaches one replica, and the other is down. The spare is vouched for, truthfully, and votes with the first. The head then returns beside the second, which knows only of the announcement, as in the test.
-The head can't tell the two cases apart. To refuse that word instead would end a run whose third replica is lost for good.
+**A third fix.** We had concluded that the head must tell those cases apart, and so needs the spare's word. But the spare can rule its own case out. The head now outbids, and a spare that has claimed and not yet voted
+takes an operator's word only while every other machine says that it has given up stripe 0, and with that its counter. Such a spare already had to hear all machines, unless it had a grant.
+Spin holds with two starts and two words (260,138 states), and with four voters and one word (9.4 million). A search of three starts didn't finish in 15 minutes.
+The test is `Recovery.AHeadThatReturnsJustAfterItsSpareHasAnnouncedItselfVotesInABareMajority`. It costs one stored flag.
+
+**What is left.** The third replica dies after it has answered the announcement, and before it answers the claim. The second replica then knows the spare's tenure, so the head can't tell that the spare never voted.
+The spare can't finish, since a claim must outlive any one disk. `Recovery.KnownBugASpareVotesThoughTheThirdVoterDiesDuringItsLastRound` is expected to fail.

@@ -1,4 +1,4 @@
-# A voter that missed a replacement refuses the newest cluster file (open)
+# A voter that missed a replacement refuses the newest cluster file
 
 **Found by** an independent test of the operator's tools.
 
@@ -7,6 +7,6 @@ It says "'north' can't be removed while it votes: run `headwater demote` first; 
 
 **Cause.** `ForbiddenChange` refuses the whole file by the hub's stale voters. The only hub that could bring those up to date is listed only in that file.
 
-**Left to try.** Take the added regions, and hold back only the removal.
+**Fix.** From a file that adds regions, a hub holds back only the voter's removal. It takes that too once its ledger has the change. That costs nothing.
 
-**Test.** `StaleFiles.KnownBugAHubThatMissedAReplacementTakesTheNewVoterFromTheFile` is expected to fail.
+**Test.** `StaleFiles.AHubThatMissedAReplacementTakesTheNewVoterFromTheFile`.

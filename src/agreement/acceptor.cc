@@ -212,12 +212,16 @@ void Acceptor::Promise(Ballot ballot) {
   if (ballot > record_.promised()) Edit().set_promised(ballot);
 }
 
-void Acceptor::Accept(const proto::Proposal& proposal) {
+bool Acceptor::Vote(const proto::Proposal& proposal, const proto::Manifest& manifest) {
   HW_CHECK(voter());
+  if (!Backs(&manifest) || !can_promise()) return false;
   Promise(proposal.ballot());
   const proto::Proposal* vote = open_vote();
   if (vote == nullptr || vote->ballot() != proposal.ballot()) SetVote(proposal);
   HW_CHECK(open_vote() != nullptr);
+  if (unsaved_) journal_.SaveVote(TakeRecord());
+  // A worker may have come back with another disk during the wait.
+  return host_.AwaitWitnesses() && Holds(&manifest);
 }
 
 void Acceptor::SetVote(const proto::Proposal& proposal) {
@@ -226,18 +230,19 @@ void Acceptor::SetVote(const proto::Proposal& proposal) {
 }
 
 void Acceptor::Save() {
-  if (unsaved_) Write(record_.recovered());
+  if (unsaved_) journal_.SaveAcceptor(TakeRecord(), record_.recovered());
 }
 
 void Acceptor::SaveTenure(std::uint64_t tenure) {
   RaiseTenure(voter_id(), tenure);
   record_.set_tenure(tenure);
+  if (record_.blank()) record_.set_takes_over(true);
   record_.set_blank(false);
   record_.clear_outlived();
-  Write(/*whole=*/true);
+  journal_.SaveAcceptor(TakeRecord(), /*recovered=*/true);
 }
 
-void Acceptor::Write(bool whole) {
+std::string Acceptor::TakeRecord() {
   HW_CHECK(!mending());
   if (open_vote() == nullptr) {
     record_.clear_accepted();
@@ -245,8 +250,8 @@ void Acceptor::Write(bool whole) {
   }
   record_.set_ledger_size(ledger_.size());
   *record_.mutable_ledger_head() = ToProto(ledger_.head());
-  journal_.SaveAcceptor(record_.SerializeAsString(), whole);
   unsaved_ = false;
+  return record_.SerializeAsString();
 }
 
 Status Acceptor::SkipTo(const std::string& snapshot) {

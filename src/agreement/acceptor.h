@@ -38,6 +38,8 @@ class Acceptor {
   [[nodiscard]] const proto::AcceptorRecord& record() const { return record_; }
   // Whether its promises and votes count.
   [[nodiscard]] bool voter() const { return replica() && record_.recovered(); }
+  // Whether it can also give one without waiting for another machine.
+  [[nodiscard]] bool can_promise() const { return voter() && host_.HasWitnesses(); }
 
   // Whether damage has left its ledger shorter than it was at its last promise or vote. It must
   // then take no part in agreement, as if it were down.
@@ -79,7 +81,8 @@ class Acceptor {
 
   proto::AcceptorRecord& Edit();
   void Promise(Ballot ballot);
-  void Accept(const proto::Proposal& proposal);
+  // Saves the vote, and returns whether it counts. If not, try again later.
+  [[nodiscard]] bool Vote(const proto::Proposal& proposal, const proto::Manifest& manifest);
   // Takes a vote as its own, whatever it has promised.
   void SetVote(const proto::Proposal& proposal);
   // Does nothing if nothing has changed.
@@ -109,7 +112,8 @@ class Acceptor {
   [[nodiscard]] bool SeatedElsewhere() const;
   [[nodiscard]] bool TookOverDuringChange() const;
   void RaiseTenure(VoterId voter_id, std::uint64_t tenure);
-  void Write(bool whole);
+  // Counts it as saved.
+  std::string TakeRecord();
   void Stamp(Message& message) const;
 
   RegionId self_;

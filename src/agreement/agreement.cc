@@ -117,7 +117,7 @@ class Agreement::Roles {
     FollowVoters(/*led=*/true);
     if (proposer) proposed_at_ = now;
     if (now - proposed_at_ >= paxos::kPatienceLasts) patience_ = 1;
-    if (!proposer && acceptor.voter() && acceptor.outdated().empty()) {
+    if (!proposer && acceptor.can_promise() && acceptor.outdated().empty()) {
       if (const std::optional<Ballot> won = campaign.Advance(now)) {
         if (!proposer.emplace(acceptor, *won, patience_, now).Advance(now)) proposer.reset();
       }
@@ -129,12 +129,14 @@ class Agreement::Roles {
     }
     if (elected()) ballot = std::max(ballot, proposer->ballot());
     ballot = std::max(ballot, follower.ballot());
+    if (elected() || follower.leader()) led_at_ = clock_.now();
     sync.Advance(!elected() && !follower.leader(), now);
     CheckRecovered();
   }
 
   [[nodiscard]] bool elected() const { return proposer && proposer->elected(); }
   [[nodiscard]] bool leading() const { return proposer && proposer->leading(); }
+  [[nodiscard]] bool long_unled() const { return clock_.now() - led_at_ >= paxos::kStall; }
   // Whether the ledger has all that was shown from this disk.
   [[nodiscard]] bool DiskIsWhole() const {
     const proto::AcceptorRecord& record = acceptor.record();
@@ -230,6 +232,7 @@ class Agreement::Roles {
 
   const Instant began_;
   AwakeClock clock_;
+  Duration led_at_{};
   int patience_ = 1;
   Instant proposed_at_;
   Instant file_at_;
@@ -305,6 +308,8 @@ Status Agreement::Vouch(Instant now) {
   return {};
 }
 
+bool Agreement::takes_over() const { return roles_->acceptor.record().takes_over(); }
+
 Result<bool> Agreement::BeginRun() { return roles_->recovery.BeginRun(); }
 
 bool Agreement::TrustOwnLedger() {
@@ -349,7 +354,9 @@ const proto::Manifest* Agreement::pinned() const {
 
 const std::set<RegionId>& Agreement::strangers() const { return roles_->kinship.strangers(); }
 
-bool Agreement::outvoted() const { return roles_->kinship.outvoted(); }
+bool Agreement::outvoted() const {
+  return roles_->kinship.outvoted() || (roles_->long_unled() && roles_->kinship.outnumbered());
+}
 
 proto::Damage Agreement::damage() const { return roles_->scrub.damage(); }
 

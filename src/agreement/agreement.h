@@ -35,6 +35,11 @@ class AgreementHost {
   [[nodiscard]] virtual bool MaySkip() const { return true; }
   // Whether Holds can answer yet. Until then, the hub only repairs old entries and serves them.
   [[nodiscard]] virtual bool Informed() const { return true; }
+  // Other machines may vouch for the disk, and must then know of each write that binds the replica.
+  // This waits a moment for that, and returns whether they know of the last one.
+  virtual bool AwaitWitnesses() { return true; }
+  // False while one is missing, and from a wait in vain until they all know.
+  [[nodiscard]] virtual bool HasWitnesses() const { return true; }
   [[nodiscard]] virtual proto::Machines Machines() const { return {}; }
   // These two are as in the cluster file.
   [[nodiscard]] virtual bool Removed(RegionId /*region*/) const { return false; }
@@ -82,6 +87,9 @@ class Agreement {
   // recovering, or with spares needs only a bare majority for that. If it is untrue, acknowledged
   // versions may be lost.
   Status Vouch(Instant now);
+  // Whether it has claimed another machine's place, and has yet to vote. Vouch then requires that
+  // no other machine of the region has a counter for stripe 0, which would do as a word too.
+  [[nodiscard]] bool takes_over() const;
   // An operator says that the run is new, so an empty disk may count as a formatted one. That needs
   // an answer from every machine of every region that isn't removed. It changes nothing if any has
   // a part of a run: it returns true if that is a head, and otherwise fails.
@@ -123,7 +131,7 @@ class Agreement {
   [[nodiscard]] const proto::Manifest* pinned() const;
   // The hubs whose ledgers are of another history. Nothing that they say counts.
   [[nodiscard]] const std::set<RegionId>& strangers() const;
-  // Whether they are a majority of the replicas.
+  // Whether they are a majority of the replicas, or of all regions while it finds no leader.
   [[nodiscard]] bool outvoted() const;
   [[nodiscard]] proto::Damage damage() const;
   // A sentence for status: what keeps this hub from taking part, or from agreeing. Empty if

@@ -10,7 +10,7 @@ Follower::Follower(Acceptor& acceptor, Instant now)
     : acceptor_(acceptor), confirmations_(acceptor.Random()), quiet_since_(now - kSupportAfter) {}
 
 void Follower::OnCanvass(VoterId from, const Message::Canvass& canvass, Instant now) {
-  if (!acceptor_.voter()) return;
+  if (!acceptor_.can_promise()) return;
   const Quorum& quorum = acceptor_.quorum();
   const bool incumbent =
       quorum.OwnerOf(std::max<Ballot>(ballot_, acceptor_.record().promised())) == from;
@@ -21,7 +21,7 @@ void Follower::OnCanvass(VoterId from, const Message::Canvass& canvass, Instant 
 }
 
 void Follower::OnPrepare(RegionId from, Ballot ballot, Instant now) {
-  if (!acceptor_.voter()) return;
+  if (!acceptor_.can_promise()) return;
   if (ballot < acceptor_.record().promised()) return Reject(from);
   if (ballot > acceptor_.record().promised()) quiet_since_ = now;
   if (ballot > ballot_) leader_.reset();
@@ -85,11 +85,7 @@ bool Follower::TryToVote() {
   const proto::Manifest& manifest = offer_->manifest;
   if (manifest.index() != acceptor_.ledger().size() + 1) return false;
   if (!offer_->admitted) offer_->admitted = acceptor_.ledger().Admits(manifest);
-  if (!offer_->admitted->ok() || !acceptor_.Backs(&manifest)) return false;
-  acceptor_.Accept(proposal);
-  acceptor_.Save();
-  // The write may have waited for a worker, and that may have come back with another disk.
-  offer_->voted = acceptor_.Holds(&manifest);
+  offer_->voted = offer_->admitted->ok() && acceptor_.Vote(proposal, manifest);
   return offer_->voted;
 }
 

@@ -123,12 +123,8 @@ void Proposer::TryToChoose() {
   if (!open_) return;
   const proto::Manifest& manifest = open_manifest_;
   Claim& own_vote = peers_[acceptor_.self()].vote;
-  if (own_vote.number != manifest.index() && acceptor_.Backs(&manifest)) {
-    acceptor_.Accept(*open_);
-    acceptor_.Save();
-    // As in Follower::TryToVote.
-    if (acceptor_.Holds(&manifest)) own_vote = {manifest.index(), acceptor_.record().epoch()};
-  }
+  if (own_vote.number != manifest.index() && acceptor_.Vote(*open_, manifest))
+    own_vote = {manifest.index(), acceptor_.record().epoch()};
   if (!MajorityClaims(&Peer::vote, manifest.index())) return;
 
   // The votes are what make it durable, so the news need not wait for this hub's disk.

@@ -102,8 +102,10 @@ void Recovery::NoticeOwnPast(bool has_served) {
     return acceptor_.Save();
   }
   // A spare may have voted in this one's place, which makes its disk an old copy.
-  intact_ = false;
+  const bool proven = std::exchange(intact_, false);
   if (rival && (has_served || announced_)) return Yield();
+  // If so, any majority knows of that spare's tenure. So the counter is as good as a word.
+  if (proven && rival && !replaced) vouched_ = true;
   // An earlier life announced a higher one to a few replicas, who would never count this one.
   Announce();
 }
@@ -139,6 +141,7 @@ void Recovery::OnRecover(RegionId from, const Message::Recover& request) {
     if (!acceptor_.record().blank()) testimony.set_disk(Message::Testimony::RESTARTED);
     return acceptor_.Send(from, reply);
   }
+  if (!acceptor_.host().HasWitnesses()) return;
   acceptor_.Save();
   InspectOwnDisk();
   const Witness& own = witnesses_.at(acceptor_.voter_id());
@@ -266,6 +269,7 @@ void Recovery::ClaimTenure() {
 void Recovery::Finish() {
   acceptor_.Edit().set_blank(false);
   acceptor_.Edit().clear_outlived();
+  acceptor_.Edit().clear_takes_over();
   acceptor_.Edit().set_recovered(true);
   acceptor_.Save();
   intact_ = true;

@@ -36,7 +36,7 @@ class Recovery {
   Result<bool> BeginRun();
 
   [[nodiscard]] bool displaced() const { return displaced_; }
-  // Whether it has an operator's word, and still recovers.
+  // Whether it has an operator's word or its counter's, and still recovers.
   [[nodiscard]] bool vouched() const { return vouched_; }
   // Whether the replies to the present round are too few.
   [[nodiscard]] bool unanswered() const;

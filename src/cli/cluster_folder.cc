@@ -143,6 +143,10 @@ Path ClusterFolder::revocations_copy(RegionId region, MachineId machine) const {
   return format_mark(region, machine) += "@revoked";
 }
 
+Path ClusterFolder::history_mark(RegionId region, MachineId machine) const {
+  return format_mark(region, machine) += "@history";
+}
+
 Result<std::uint64_t> ClusterFolder::Formats(RegionId region, MachineId machine) const {
   const auto lines = ReadIfAny(format_mark(region, machine));
   HW_TRY(lines);
@@ -178,11 +182,13 @@ std::string ClusterFolder::SiteAddresses(RegionId region) const {
   return fmt::to_string(fmt::join(addresses, ","));
 }
 
-Result<std::unique_ptr<Reader>> ClusterFolder::Connect(RegionId region, double timeout_s) const {
+Result<std::unique_ptr<Reader>> ClusterFolder::Connect(RegionId region, double timeout_s,
+                                                       bool allow_old) const {
   const Result<TlsContext> tls = TlsFor(region);
   HW_TRY(tls);
   return OpenReader(*tls, SiteAddresses(region),
-                    std::chrono::ceil<std::chrono::milliseconds>(FromSeconds(timeout_s)));
+                    std::chrono::ceil<std::chrono::milliseconds>(FromSeconds(timeout_s)),
+                    allow_old);
 }
 
 }  // namespace headwater

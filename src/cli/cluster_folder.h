@@ -45,6 +45,7 @@ struct ClusterFolder {
   [[nodiscard]] Path format_mark(RegionId region, MachineId machine) const;
   // The machine's second copy of the revocations, which outlasts its disk in the same way.
   [[nodiscard]] Path revocations_copy(RegionId region, MachineId machine) const;
+  [[nodiscard]] Path history_mark(RegionId region, MachineId machine) const;
   // How often `format` has run for that machine. Its mark has a line for each time.
   [[nodiscard]] Result<std::uint64_t> Formats(RegionId region, MachineId machine) const;
   Status NoteFormat(RegionId region, MachineId machine, const Path& data) const;
@@ -55,7 +56,8 @@ struct ClusterFolder {
   // All of the region's, as a site or a reader takes them.
   [[nodiscard]] std::string SiteAddresses(RegionId region) const;
 
-  [[nodiscard]] Result<std::unique_ptr<Reader>> Connect(RegionId region, double timeout_s) const;
+  [[nodiscard]] Result<std::unique_ptr<Reader>> Connect(RegionId region, double timeout_s,
+                                                        bool allow_old = false) const;
 
   Path dir;
   ClusterConfig config;

@@ -147,6 +147,9 @@ std::optional<HubFinder::Hub> HubFinder::FindServing(const Need& need) {
   const auto holds = [&](const proto::Picture& picture) {
     return !need.version || Holds(*need.version, picture);
   };
+  const auto rebuilt = having([&](const proto::Picture& picture) {
+    return need.allow_old && OwnSummary(picture).has_rebuilt_version();
+  });
   const auto serving = having(HasRecovered);
   const auto led = having(HasRecovered, HearsLeader);
   const auto current = having(HasRecovered, HearsLeader, KeepsUp, has_reached);
@@ -160,9 +163,9 @@ std::optional<HubFinder::Hub> HubFinder::FindServing(const Need& need) {
     if (any() != nullptr) Probe(all, led, kGrace);
     if (led() != nullptr) Probe(all, current, timeout_);
     if (current() != nullptr) Probe(all, best, std::min(timeout_, kForHolder));
-    return serving() != nullptr;
+    return serving() != nullptr || rebuilt() != nullptr;
   });
-  for (const Line* line : {best(), current(), led(), serving()}) {
+  for (const Line* line : {best(), current(), led(), serving(), rebuilt()}) {
     if (line != nullptr) return Hub{line->region, line->address, *line->tls, led() != nullptr};
   }
   return std::nullopt;

@@ -26,7 +26,8 @@ class HubFinder {
 
   struct Need {
     std::optional<std::uint64_t> version;
-    bool values = false;  // Those come from every stripe's machine.
+    bool values = false;     // Those come from every stripe's machine.
+    bool allow_old = false;  // If none has recovered, one that has rebuilt a version will do.
   };
 
   // `timeout` is how long to go on asking while no hub has answered. `holder` takes the place of

@@ -68,10 +68,10 @@ Result<Source> FindAmong(const ClusterFolder& cluster, const SourceArguments& ar
   if (arguments.allow_old || arguments.version) {
     const auto hub = Persist(timeout, [&] {
       return FindServingHub(cluster, arguments.region, timeout,
-                            {arguments.version, /*values=*/true});
+                            {arguments.version, /*values=*/true, arguments.allow_old});
     });
     HW_TRY(hub);
-    return Source{hub->region};
+    return Source{.region = hub->region, .allow_old = arguments.allow_old};
   }
   const auto regions = cluster.Select(arguments.region);
   HW_TRY(regions);
@@ -132,7 +132,9 @@ Result<std::unique_ptr<HubChannel>> Source::Dial(const ClusterFolder& cluster,
   HW_TRY(tls);
   auto addresses = AddressBook::Parse(cluster.SiteAddresses(region));
   HW_TRY(addresses);
-  return std::make_unique<HubChannel>(*tls, *std::move(addresses), timeout);
+  auto hub = std::make_unique<HubChannel>(*tls, *std::move(addresses), timeout);
+  hub->set_allow_old(allow_old);
+  return hub;
 }
 
 Status Source::Admits(const Version& version) const {

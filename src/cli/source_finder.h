@@ -35,6 +35,7 @@ struct SourceArguments : ReaderArguments {
 struct Source {
   RegionId region = 0;
   std::uint64_t at_least = 0;  // The version that was acknowledged, if the newest is wanted.
+  bool allow_old = false;
 
   // Another of the hub's machines may answer the next question.
   [[nodiscard]] Status Admits(const Version& version) const;

@@ -15,6 +15,7 @@
 #include "hub/copies/keeper.h"
 #include "hub/copies/lender.h"
 #include "hub/drain_mark.h"
+#include "hub/history_mark.h"
 #include "hub/life/life_cycle.h"
 #include "hub/lobby.h"
 #include "hub/machine_status.h"
@@ -154,6 +155,7 @@ class Machine final : public Hub {
   void Run() {
     for (; !Over(); std::this_thread::sleep_for(kPoll)) {
       ShowConfig();
+      MarkHistory();
       if (const std::uint64_t failures = files_->failures();
           std::exchange(disk_failures_, failures) != failures)
         peers_->OnDiskFailed();
@@ -173,6 +175,13 @@ class Machine final : public Hub {
       }
     }
     Do(LifeCycle::Close());
+  }
+
+  // A hub is stocked only under a leader.
+  void MarkHistory() {
+    const std::uint64_t origin = peers_->stocked_origin();
+    if (origin != 0 && std::exchange(marked_origin_, origin) != origin)
+      WriteHistoryMark(options_.history_mark, origin);
   }
 
   // A disk with a record passes for one that has been told who is revoked.
@@ -338,6 +347,8 @@ class Machine final : public Hub {
     proto::MachineFiles files = FilesOf(*config, options_.live->refused(), options_.tls.health());
     files.set_disk_failure(DiskFailure());
     run_finder_.Describe(files);
+    const std::optional<Claim> claim = disk_.claim();
+    files.set_gave_up_head(!claim || claim->stripe != 0);
     if (host_ != nullptr) files.set_origin(host_->origin());
     const Rates rates = monitor_->rates();
     files.set_out_mbit_s(static_cast<float>(rates.out_mbit_s));
@@ -360,6 +371,7 @@ class Machine final : public Hub {
   std::shared_ptr<regional::KeptRounds> kept_rounds_ = std::make_shared<regional::KeptRounds>();
   std::unique_ptr<SparePort> spare_port_;
   std::uint64_t disk_failures_ = 0;
+  std::uint64_t marked_origin_ = 0;
   Instant show_files_at_;
   std::shared_ptr<const ClusterConfig> shown_config_;
 

@@ -41,20 +41,24 @@ class Lobby final : private HubView, private StripeView, private regional::SiteC
   proto::Picture Look(const proto::Look& look) override { return assignment_.monitor.Look(look); }
   std::string ClusterFile() override { return assignment_.options.live->get()->text; }
   Result<std::uint64_t> Origin() override { return NotReady(); }
-  Result<Version> Newest() override { return NotReady(); }
-  Result<proto::Version> VersionAt(std::uint64_t /*number*/) override { return NotReady(); }
+  Result<Version> Newest(Disk /*disk*/) override { return NotReady(); }
+  Result<proto::Version> VersionAt(std::uint64_t /*number*/, Disk /*disk*/) override {
+    return NotReady();
+  }
   Result<proto::History> History(const std::optional<proto::Wish>& /*wish*/) override {
     return NotReady();
   }
-  Result<proto::DataAnswer> Data(const proto::DataQuery& /*query*/) override { return NotReady(); }
+  Result<proto::DataAnswer> Data(const proto::DataQuery& /*query*/, Disk /*disk*/) override {
+    return NotReady();
+  }
   Result<proto::QuarantineList> Quarantine(const proto::QuarantineList& /*wishes*/) override {
     return NotReady();
   }
-  Result<std::vector<std::string>> Manifests(std::uint64_t /*first_index*/,
-                                             std::uint32_t /*most*/) override {
+  Result<std::vector<std::string>> Manifests(std::uint64_t /*first_index*/, std::uint32_t /*most*/,
+                                             Disk /*disk*/) override {
     return NotReady();
   }
-  Result<proto::LedgerFindings> Find(const proto::LedgerQuery& /*query*/) override {
+  Result<proto::LedgerFindings> Find(const proto::LedgerQuery& /*query*/, Disk /*disk*/) override {
     return NotReady();
   }
   Result<proto::Answer::Acknowledged> Acknowledged(Duration /*patience*/) override {

@@ -14,6 +14,7 @@
 #include "global/head/head.h"
 #include "global/head/idle_region.h"
 #include "hub/drain_mark.h"
+#include "hub/history_mark.h"
 #include "hub/life/head_life.h"
 #include "hub/machines/order_lines.h"
 #include "monitor/ledger_search.h"
@@ -42,22 +43,24 @@ class RunningHead final : private HubView, public StripeHost {
     if (assignment().peers.InheritsDrain()) HW_TRY(drain_mark_.Set(true));
     CallWitnesses(journal);
     HW_TRY(Open());
-    head_.emplace(config(),
-                  HeadOptions{.self = options.self,
-                              .nonce = RandomNonce(),
-                              .journal = std::move(journal),
-                              .machine = options.has_spares() ? std::optional(options.machine)
-                                                              : std::nullopt},
-                  HeadPorts{mesh(), *spdlog::default_logger(), Clock::now, store().journal(), idle_,
-                            std::bind_front(&RunningHead::OrderGlobal, this),
-                            [] { return std::time(nullptr); },
-                            [this] { return shift_.lines && !shift_.lines->cut(); },
-                            [this] {
-                              const Rates rates = assignment().monitor.rates();
-                              return std::max(rates.mean_out_mbit_s, rates.mean_in_mbit_s) *
-                                     config().stripes;
-                            },
-                            [this] { return assignment().peers.Roll(); }});
+    head_.emplace(
+        config(),
+        HeadOptions{.self = options.self,
+                    .nonce = RandomNonce(),
+                    .journal = std::move(journal),
+                    .machine = options.has_spares() ? std::optional(options.machine) : std::nullopt,
+                    .last_origin = ReadHistoryMark(options.history_mark)},
+        HeadPorts{mesh(), *spdlog::default_logger(), Clock::now, store().journal(), idle_,
+                  std::bind_front(&RunningHead::OrderGlobal, this),
+                  [] { return std::time(nullptr); },
+                  [this] { return shift_.lines && !shift_.lines->cut(); },
+                  [this] {
+                    const Rates rates = assignment().monitor.rates();
+                    return std::max(rates.mean_out_mbit_s, rates.mean_in_mbit_s) * config().stripes;
+                  },
+                  [this] { return assignment().peers.Roll(); },
+                  [this] { return links_->witnesses().AwaitBriefly(); },
+                  [this] { return links_->witnesses().present(); }});
     options.live->Hear(head_->voter_desk().voters());
     life_.OnProgress({.votes = head_->agreement().may_vote()});
     Take(links_->crew().TakeTurn().value());
@@ -377,10 +380,10 @@ class RunningHead final : private HubView, public StripeHost {
 
   std::string ClusterFile() override { return assignment().options.live->get()->text; }
 
-  Result<Version> Newest() override {
-    return Ask([this]() -> Result<Version> {
-      if (!head_->serving()) return NotReady();
-      return head_->served().value();
+  Result<Version> Newest(Disk disk) override {
+    return Ask([this, disk]() -> Result<Version> {
+      if (!Serves(disk)) return NotReady();
+      return head_->on_disk().value();
     });
   }
 
@@ -390,9 +393,9 @@ class RunningHead final : private HubView, public StripeHost {
     });
   }
 
-  Result<proto::Version> VersionAt(std::uint64_t number) override {
-    return Ask([this, number]() -> Result<proto::Version> {
-      if (!head_->serving()) return NotReady();
+  Result<proto::Version> VersionAt(std::uint64_t number, Disk disk) override {
+    return Ask([this, number, disk]() -> Result<proto::Version> {
+      if (!Serves(disk)) return NotReady();
       const Result<Attestation> version = head_->VersionAt(number);
       HW_TRY(version);
       return ToProto(*version);
@@ -409,9 +412,9 @@ class RunningHead final : private HubView, public StripeHost {
     });
   }
 
-  Result<proto::DataAnswer> Data(const proto::DataQuery& query) override {
-    return Ask([this, query]() -> Result<proto::DataAnswer> {
-      if (!head_->serving()) return NotReady();
+  Result<proto::DataAnswer> Data(const proto::DataQuery& query, Disk disk) override {
+    return Ask([this, query, disk]() -> Result<proto::DataAnswer> {
+      if (!Serves(disk)) return NotReady();
       return head_->data().Ask(query);
     });
   }
@@ -453,10 +456,10 @@ class RunningHead final : private HubView, public StripeHost {
                              assignment().options.config.regions[assignment().options.self].name)};
   }
 
-  Result<std::vector<std::string>> Manifests(std::uint64_t first_index,
-                                             std::uint32_t most) override {
-    return Ask([this, first_index, most]() -> Result<std::vector<std::string>> {
-      if (!recovered()) return NotReady();
+  Result<std::vector<std::string>> Manifests(std::uint64_t first_index, std::uint32_t most,
+                                             Disk disk) override {
+    return Ask([this, first_index, most, disk]() -> Result<std::vector<std::string>> {
+      if (!recovered() && !Serves(disk)) return NotReady();
       const Ledger& ledger = head_->agreement().ledger();
       std::vector<std::string> manifests;
       for (std::uint64_t index = std::max<std::uint64_t>(first_index, 1);
@@ -469,9 +472,9 @@ class RunningHead final : private HubView, public StripeHost {
     });
   }
 
-  Result<proto::LedgerFindings> Find(const proto::LedgerQuery& query) override {
-    return Ask([this, query]() -> Result<proto::LedgerFindings> {
-      if (!recovered()) return NotReady();
+  Result<proto::LedgerFindings> Find(const proto::LedgerQuery& query, Disk disk) override {
+    return Ask([this, query, disk]() -> Result<proto::LedgerFindings> {
+      if (!recovered() && !Serves(disk)) return NotReady();
       if (const std::size_t regions = config().regions.size(); query.delta().region() >= regions) {
         return Error{ErrorCode::kInvalid,
                      fmt::format("no delta can have the id {}: this run's regions are 0 to {}",
@@ -520,7 +523,13 @@ class RunningHead final : private HubView, public StripeHost {
           "the hub takes no word for its disk, as this machine has not served stripe 0 since it "
           "took it, and another may have the newer disk: start all of the region's machines first"};
     }
-    return Ask([this] { return head_->Vouch(); });
+    return Ask([this]() -> Status {
+      if (!head_->agreement().takes_over() || assignment().peers.OthersGaveUpHead())
+        return head_->Vouch();
+      return Error{ErrorCode::kRefused,
+                   "the hub takes no word for its disk, as the last head may still vote with its "
+                   "own: start all of the region's machines first"};
+    });
   }
 
   Result<bool> BeginRun() override {
@@ -533,6 +542,10 @@ class RunningHead final : private HubView, public StripeHost {
 
   [[nodiscard]] bool recovered() const {
     return head_->has_all_stripes() && head_->agreement().recovered();
+  }
+
+  [[nodiscard]] bool Serves(Disk disk) const {
+    return disk == Disk::kAny ? head_->on_disk().has_value() : head_->serving();
   }
 
   [[nodiscard]] Error NotReady() {

@@ -108,12 +108,21 @@ Status DiskJournal::SaveSnapshot(const LedgerSnapshot& snapshot) {
 }
 
 void DiskJournal::SaveAcceptor(const std::string& record, bool recovered) {
+  TakeAcceptor(record, recovered);
+  Commit();
+}
+
+void DiskJournal::SaveVote(const std::string& record) {
+  TakeAcceptor(record, /*recovered=*/true);
+  Commit(/*binds=*/false);
+}
+
+void DiskJournal::TakeAcceptor(const std::string& record, bool recovered) {
   acceptor_ = record;
   counting_ = counting_ || recovered;
   if (recovered || head_.standing == DiskStanding::kFormatted) {
     head_.standing = DiskStanding::kInUse;
   }
-  Commit();
 }
 
 void DiskJournal::NoteShown(const Version& version) {

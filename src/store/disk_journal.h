@@ -35,6 +35,7 @@ class DiskJournal final : public Journal {
   Status SaveChapter(std::uint64_t chapter, std::span<const std::string> entries) override;
   Status SaveSnapshot(const LedgerSnapshot& snapshot) override;
   void SaveAcceptor(const std::string& record, bool recovered) override;
+  void SaveVote(const std::string& record) override;
   void NoteShown(const Version& version) override;
   JournalDamage Scrub() override;
   void Mend(const LedgerEntries& entries) override;
@@ -47,7 +48,8 @@ class DiskJournal final : public Journal {
   void TrustAsCurrent() { counting_ = true; }
   // `witness` is called now, and before each later write returns, with what the counter holds, or
   // with zero if the disk isn't known to be current. The write `binds` the replica unless it only
-  // adds entries that are chosen already. `witness` may throw WriteAbandoned.
+  // adds entries that are chosen already, or a vote that doesn't count yet. `witness` may throw
+  // WriteAbandoned.
   using Witness = std::function<void(std::uint64_t stamp, bool binds)>;
   void SetWitness(Witness witness);
 
@@ -58,6 +60,7 @@ class DiskJournal final : public Journal {
   void StopRetrying() { retrying_ = false; }
 
  private:
+  void TakeAcceptor(const std::string& record, bool recovered);
   void Restamp();
   void Commit(bool binds = true);
   Status WriteHead();

@@ -57,6 +57,8 @@ class Journal : public LedgerShelf {
   // promised. From the first such call on, the disk no longer counts as empty, and each call also
   // advances the counter that proves it current after a restart on the same boot.
   virtual void SaveAcceptor(const std::string& record, bool recovered) = 0;
+  // The same at a replica that has recovered, but the caller waits for the disk's witnesses itself.
+  virtual void SaveVote(const std::string& record) { SaveAcceptor(record, /*recovered=*/true); }
 
   // Call before a version is shown to anyone. It lasts as long as the disk is proven current.
   virtual void NoteShown(const Version& version) = 0;

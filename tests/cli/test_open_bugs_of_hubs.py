@@ -1,7 +1,5 @@
 """The hubs' known issues that need processes. A test moves to its subject's file with its fix."""
 
-import shutil
-
 import pytest
 from command import call, eventually, output
 from headwater import HeadwaterError, Reader
@@ -35,20 +33,6 @@ def test_a_hub_that_loses_a_worker_keeps_its_unjudged_work(lost_a_worker):
 def test_a_hub_that_loses_a_worker_needs_no_whole_model_from_a_site(lost_a_worker):
     with known_bug("a new shift drops the regional model on every stripe"):
         assert lost_a_worker.log(0).count("asking site") == 1  # For the first weights.
-
-
-def test_a_rebooted_survivor_with_a_spare_gives_a_backup(tmp_path):
-    with SufferingHub(tmp_path, stripes=1, spares=1) as hub:
-        hub.train()
-        hub.kill(*hub.processes)
-        shutil.rmtree(tmp_path / "north.run")
-        hub.serve("north", 0)
-        hub.serve("north", 1)
-        eventually(lambda: call("vouch", hub.folder, "--region=north").returncode == 0)
-        words = "--region=north", "--allow-old", "--timeout-s=10"
-        done = call("backup", hub.folder, tmp_path / "backups", *words)
-        with known_bug("readers wait for a recovery, which needs a majority"):
-            assert done.returncode == 0, done.stderr
 
 
 def test_a_run_of_one_voter_gains_another(tmp_path):

@@ -78,21 +78,33 @@ def test_no_disk_is_served_once_the_run_has_been_started_over(tmp_path):
         hubs.begin("east")
 
 
-def test_a_cut_off_hub_refuses_a_disk_of_an_earlier_start_with_the_same_file(tmp_path):
+@pytest.mark.parametrize("restored", ["disk", "machine"])
+def test_a_cut_off_hub_refuses_a_disk_of_an_earlier_start_with_the_same_file(tmp_path, restored):
     with Hubs(tmp_path, SETTINGS, regions=["north", "east"], non_voters=["east"]) as hubs:
+        mark = hubs.home("east") / "formatted" / "east@history"
         hubs.begin("east")
+        first = eventually(lambda: mark.exists() and mark.read_text())
         hubs.kill(*hubs.processes)
         disk = hubs.home("east") / "data"
         old = disk.rename(tmp_path / "old")
         shutil.rmtree(hubs.home("north") / "data")
         output("format", hubs.home("north"), "--region=north", "--again")
         hubs.begin("east")
+        eventually(lambda: mark.read_text() != first)
         hubs.kill(*hubs.processes)
         for folder in (disk, tmp_path / "east.run"):
             shutil.rmtree(folder)
         old.rename(disk)
+        if restored == "machine":
+            mark.write_text(first)
         hub = hubs.serve("east")
         hubs.site("late", "east")
+        if restored == "disk":
+            words = tmp_path / "model.safetensors", "--region=east", "--allow-old", "--timeout-s=6"
+            eventually(lambda: "another history" in hubs.status("east").get("waiting_for", ""))
+            assert "another history" in refusal("export", hubs.folder, *words)
+            assert not hubs.events("late", "model")
+            return
         eventually(lambda: hub.poll() is not None or hubs.events("late", "model"))
         with known_bug("nothing that it has or hears is of the new start"):
             assert not hubs.events("late", "model")

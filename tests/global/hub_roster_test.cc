@@ -76,7 +76,8 @@ TEST_F(HubRosterTest, ANewRegionCountsOnlyWhileEveryHubKnowsIt) {
 std::vector<RegionId> LiveWith(const std::vector<std::uint32_t>& known, const Voters& voters,
                                std::uint32_t granted) {
   ClusterConfig config;
-  for (RegionId id = 0; id < known.size(); ++id) config.regions.push_back({.replica = voters.has(id)});
+  for (RegionId id = 0; id < known.size(); ++id)
+    config.regions.push_back({.replica = voters.has(id)});
   HubRoster roster(config, Instant(1h));
   for (RegionId id = 0; id < known.size(); ++id) {
     proto::Report report;
@@ -113,7 +114,8 @@ TEST(StaleFiles, LiveHubsKnowEachOtherAndThoseWithoutAVoteNeverCostTheMajority) 
     }
     const std::uint32_t granted = random() % 8;
     const auto has_majority = [&](const std::vector<RegionId>& live) {
-      return std::ranges::count_if(live, std::bind_front(&Voters::has, voters)) >= voters.majority();
+      return std::ranges::count_if(live, std::bind_front(&Voters::has, voters)) >=
+             voters.majority();
     };
     const std::vector<RegionId> live = LiveWith(known, voters, granted);
     for (const RegionId id : live) ASSERT_GT(known[id], live.back());

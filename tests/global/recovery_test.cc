@@ -223,13 +223,29 @@ JournalContents LetASpareOnlyAnnounceItself(ScriptedCluster& cluster) {
   return own;
 }
 
-TEST(Recovery, KnownBugAHeadThatReturnsJustAfterItsSpareHasAnnouncedItselfVotesInABareMajority) {
+TEST(Recovery, AHeadThatReturnsJustAfterItsSpareHasAnnouncedItselfVotesInABareMajority) {
   ScriptedCluster cluster(3, 3);
   cluster.hub(1).disk = LetASpareOnlyAnnounceItself(cluster);
   cluster.Stop(2);
   cluster.Start(1, DiskTrust::kCurrent, 0);
   cluster.Run(60);
+  EXPECT_TRUE(cluster[1].voting());
+}
+
+TEST(Recovery, KnownBugASpareVotesThoughTheThirdVoterDiesDuringItsLastRound) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  cluster.loses = [](RegionId from, RegionId /*to*/, const ScriptedCluster::Message& message) {
+    return from == 2 && message.tenures_size() > 0;
+  };
+  cluster.Start(1, DiskTrust::kNone, 1);
+  cluster.Run(60);
   KnownBug([&] { EXPECT_TRUE(cluster[1].voting()); });
+  EXPECT_TRUE(cluster[1].takes_over());
+  ASSERT_TRUE(cluster[1].Vouch(cluster.now()).ok());
+  cluster.Run(5);
+  EXPECT_TRUE(cluster[1].voting());
+  EXPECT_FALSE(cluster[1].takes_over());
 }
 
 TEST(Recovery, ASpareThatHadOnlyAnnouncedItselfNeverVotesBesideAHeadThatWasVouchedFor) {
@@ -640,6 +656,35 @@ TEST(Quorum, EnoughRepliesHoldOneThatRemembersEachMajority) {
       EXPECT_GT(valid - std::min(quorum.rollbacks(), replies.restarted) + quorum.majority(), size);
     }
   }
+}
+
+TEST(Witnessing, AVoteThatNoWorkerHasSeenDoesNotCountAndItsLeaderLeadsOn) {
+  for (const RegionId lonely : {0, 1}) {
+    ScriptedCluster cluster(3, 3);
+    cluster.Boot();
+    cluster.hub(2).lacks = {7};
+    cluster.hub(lonely).witnesses_answer = false;
+    cluster.Propose(0, 7);
+    cluster.Run(5);
+    EXPECT_TRUE(cluster.Names(0).empty());
+    EXPECT_TRUE(cluster[0].leading());
+    cluster.hub(lonely).witnesses_answer = true;
+    cluster.Run(1);
+    EXPECT_THAT(cluster.Names(0), ElementsAre(7));
+  }
+}
+
+TEST(Witnessing, AHeadThatLacksAWorkerNeitherPromisesNorTestifies) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  cluster.hub(1).witnesses_answer = cluster.hub(1).has_witnesses = false;
+  cluster.Start(0, DiskTrust::kMaybeOld);
+  cluster.Run(10);
+  EXPECT_THAT(cluster.TakeTranscript(), testing::Not(HasSubstr("1 fsyncs")));
+  EXPECT_FALSE(cluster[0].voting() || cluster[2].leader());
+  cluster.hub(1).witnesses_answer = true;
+  cluster.Run(5);
+  EXPECT_TRUE(cluster[0].voting() && cluster[2].leader());
 }
 
 }  // namespace

@@ -56,6 +56,8 @@ class ScriptedCluster {
     void OnChosen(const proto::Manifest& manifest) override {
       Note("learns " + std::to_string(NameOf(manifest)));
     }
+    bool AwaitWitnesses() override { return has_witnesses = witnesses_answer; }
+    [[nodiscard]] bool HasWitnesses() const override { return has_witnesses || witnesses_answer; }
     [[nodiscard]] proto::Machines Machines() const override { return machines; }
     [[nodiscard]] bool Removed(RegionId id) const override { return cluster_.removed.contains(id); }
 
@@ -68,6 +70,8 @@ class ScriptedCluster {
     std::string trusted_record;  // The last one that even a new disk would give back.
     Duration fsync{};            // How long one takes. The hub does nothing else meanwhile.
     Instant busy_until;
+    bool witnesses_answer = true;
+    bool has_witnesses = true;  // As of the last wait.
     bool holds_base = true;
     bool loses_base_in_a_write = false;
     std::set<std::uint64_t> lacks;  // The manifests whose payloads it can't get.

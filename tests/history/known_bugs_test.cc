@@ -15,19 +15,6 @@ void CutOff(ScriptedRun& run, RegionId region, Duration time) {
     world.link(region, peer).cut_until = world.link(peer, region).cut_until = world.now() + time;
 }
 
-TEST(Removals, KnownBugAHubThatHearsOfItsClosureFirstBlamesNoRival) {
-  ScriptedRun run({.regions = 4});
-  ASSERT_TRUE(run.Advance(5));
-  CutOff(run, 3, 15s);
-  std::vector<RegionConfig> regions = run.config(0).regions;
-  regions[3].removed = true;
-  for (const RegionId region : {0, 1, 2}) run.head(region).SetRegions(regions);
-  const Ledger& ledger = run.head(3).agreement().ledger();
-  ASSERT_FALSE(run.head(3).superseded());
-  ASSERT_TRUE(run.Until([&] { return ledger.standing(3).nonce == 0; }));
-  KnownBug([&] { EXPECT_FALSE(run.head(3).superseded()); });
-}
-
 TEST(Stops, KnownBugAVeryThinVoterHoldsUpNoStopForMinutes) {
   ScriptedRun run({});
   ASSERT_TRUE(run.Advance(5));

@@ -89,5 +89,18 @@ TEST_F(ThinStopTest, TheOthersCloseWithoutAHubThatCanSendNextToNothing) {
   EXPECT_LT(StopAll(run_), 5);
 }
 
+TEST(Removals, AHubThatHearsOfItsClosureFirstBlamesNoRival) {
+  ScriptedRun run({.regions = 4});
+  ASSERT_TRUE(run.Advance(5));
+  run.world().machine(3).paused_until = run.world().now() + std::chrono::seconds(15);
+  std::vector<RegionConfig> regions = run.config(0).regions;
+  regions[3].removed = true;
+  for (const RegionId region : {0, 1, 2}) run.head(region).SetRegions(regions);
+  const Ledger& ledger = run.head(3).agreement().ledger();
+  ASSERT_FALSE(run.head(3).superseded());
+  ASSERT_TRUE(run.Until([&] { return ledger.standing(3).nonce == 0; }));
+  EXPECT_FALSE(run.head(3).superseded());
+}
+
 }  // namespace
 }  // namespace headwater::sim

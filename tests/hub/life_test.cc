@@ -124,6 +124,25 @@ TEST(HeadLife, AStopWaitsForADiskThatHoldsUpWork) {
   EXPECT_TRUE(life.OnTick({.has_crew = false}, kNow).ending.value().loses_work);
 }
 
+TEST(HeadLife, AStopFailsIfItsWorkEndsWithTheShift) {
+  for (const bool has_work : {false, true}) {
+    HeadLife life({}, kNow);
+    life.OnLeave();
+    life.OnProgress({.has_work = has_work});
+    EXPECT_FALSE(life.OnTick({}, kNow).ending);
+    life.OnShiftEnded();
+    std::ignore = life.OnTick({.has_crew = false}, kNow);
+    EXPECT_EQ(life.OnTick({.has_crew = false}, kNow).ending.value().loses_work, has_work);
+  }
+}
+
+TEST(LifeCycle, AStopInAHubThatIsNotWholeSaysThatTheDiskIsStillNeeded) {
+  LifeCycle life = Gathering(true);
+  std::ignore = life.OnTick({.stint = kWorker, .on_disk = {kWorker.claim}}, kNow);
+  EXPECT_TRUE(Has<LifeCycle::Log>(life.OnLeave(Lending::kNo, kNow)));
+  EXPECT_TRUE(life.over());
+}
+
 TEST(Crew, ShowsARefusalUntilALinkWorksAndThenComparesFirstWeights) {
   Crew crew({.stripes = 2}, "ours");
   const Holders holders = {0, 1};

@@ -46,5 +46,19 @@ TEST(Witnesses, AVoteNeedsAnAnswerFromEachStripesPresentWorker) {
   EXPECT_EQ(sent, (std::vector<std::uint64_t>{7, 8}));
 }
 
+TEST(Witnesses, AfterAWaitInVainTheyAreAbsentUntilAllHaveTheNewestStamp) {
+  Witnesses witnesses(2);
+  const auto send = [](const proto::PeerFrame& /*frame*/) {};
+  witnesses.Seat(1, {}, send);
+  witnesses.Tell(7, 1);
+  EXPECT_TRUE(witnesses.present());
+  EXPECT_FALSE(witnesses.AwaitBriefly() || witnesses.present());
+  witnesses.Unseat(1);
+  witnesses.Seat(1, {}, send);
+  EXPECT_FALSE(witnesses.present());
+  witnesses.OnAnswer(1);
+  EXPECT_TRUE(witnesses.present() && witnesses.AwaitBriefly());
+}
+
 }  // namespace
 }  // namespace headwater

@@ -151,12 +151,12 @@ class FakeHub final : public HubView {
     return proto::Answer::Electorate();
   }
   Result<std::vector<TensorSpec>> Tensors() override { return layout->tensors(); }
-  Result<proto::Version> VersionAt(std::uint64_t /*number*/) override {
-    const Result<Version> newest = Newest();
+  Result<proto::Version> VersionAt(std::uint64_t /*number*/, Disk /*disk*/) override {
+    const Result<Version> newest = Newest(Disk::kRecovered);
     if (!newest.ok()) return newest.error();
     return ToProto(*newest);
   }
-  Result<proto::DataAnswer> Data(const proto::DataQuery& /*query*/) override {
+  Result<proto::DataAnswer> Data(const proto::DataQuery& /*query*/, Disk /*disk*/) override {
     return proto::DataAnswer();
   }
   Result<proto::QuarantineList> Quarantine(const proto::QuarantineList& wishes) override {
@@ -165,12 +165,13 @@ class FakeHub final : public HubView {
   Result<proto::History> History(const std::optional<proto::Wish>& /*wish*/) override {
     return proto::History();
   }
-  Result<Version> Newest() override {
+  Result<Version> Newest(Disk /*disk*/) override {
     stalled.wait(true);
     if (!recovered) return Error{ErrorCode::kUnavailable, "still recovering"};
     return VersionOf(newest_);
   }
-  Result<std::vector<std::string>> Manifests(std::uint64_t first, std::uint32_t most) override {
+  Result<std::vector<std::string>> Manifests(std::uint64_t first, std::uint32_t most,
+                                             Disk /*disk*/) override {
     if (!has_old_entries) return CannotAnswerYet("it is fetching old entries");
     std::vector<std::string> manifests;
     for (std::uint64_t index = first; index <= kEntries && manifests.size() < most; ++index) {
@@ -182,7 +183,7 @@ class FakeHub final : public HubView {
     }
     return manifests;
   }
-  Result<proto::LedgerFindings> Find(const proto::LedgerQuery& /*query*/) override {
+  Result<proto::LedgerFindings> Find(const proto::LedgerQuery& /*query*/, Disk /*disk*/) override {
     proto::LedgerFindings found;
     found.add_findings()->set_verdict(static_cast<std::uint32_t>(Verdict::kRefusedClosed));
     return found;

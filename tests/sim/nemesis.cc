@@ -344,6 +344,7 @@ void Nemesis::VouchIfTrue(HostId host, Duration delay) {
       for (const HostId other : world_.HostsOf(world_.RegionOf(host))) {
         if (other != host && world_.machine(other).vouched) return;
       }
+      if (process.agreement().takes_over() && !TakeOtherCounters(host)) return;
       world_.Trace(host, "== is vouched for");
       world_.machine(host).vouched = true;
       process.Vouch();

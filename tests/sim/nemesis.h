@@ -83,6 +83,8 @@ class Nemesis {
   void TakeOverEverywhere();
   void TakeOverAcrossAPartition();
   void TakeBackAndVouch();
+  // As when the region's other machines have become spares. Fails if one of them is a head.
+  bool TakeOtherCounters(HostId host);
   void TakeOverIn(RegionId region);
   void HandToSpare(HostId head, const std::function<void()>& then);
   // Makes a spare the holder, without starting it. Empty if the region may not be impaired.

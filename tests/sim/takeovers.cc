@@ -58,6 +58,15 @@ void Nemesis::TakeBackAndVouch() {
   });
 }
 
+bool Nemesis::TakeOtherCounters(HostId host) {
+  std::vector<HostId> others = world_.HostsOf(world_.RegionOf(host));
+  std::erase(others, host);
+  const auto runs = [this](HostId other) { return world_.machine(other).process != nullptr; };
+  if (std::ranges::any_of(others, runs)) return false;
+  for (const HostId other : others) world_.machine(other).disk.LosePower(0);
+  return true;
+}
+
 void Nemesis::StopHeadsForSpares() {
   if (world_.quorum().size() < kFewestVoters) return;
   const double chance = random_.OneOf({0.5, 1.0});

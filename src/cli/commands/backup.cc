@@ -85,7 +85,7 @@ class Archivist {
   }
 
   Result<Taken> Take(const ClusterFolder& cluster, const Source& source) {
-    const auto reader = cluster.Connect(source.region, arguments_.timeout_s);
+    const auto reader = cluster.Connect(source.region, arguments_.timeout_s, source.allow_old);
     HW_TRY(reader);
     auto version = (*reader)->Hold(arguments_.version);
     if (!version.ok()) return arguments_.Explain(version.error());

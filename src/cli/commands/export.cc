@@ -104,7 +104,7 @@ Status RunExport(const Arguments& arguments) {
   HW_TRY(source);
   const auto late = AskLateConstants(*cluster, *source, FromSeconds(arguments.timeout_s));
   HW_TRY(late);
-  const auto reader = cluster->Connect(source->region, arguments.timeout_s);
+  const auto reader = cluster->Connect(source->region, arguments.timeout_s, source->allow_old);
   HW_TRY(reader);
   ExportOptions options{cluster->config.run, *dtype, arguments.repeat_tied};
   const auto write = [&](const Model& model, const ModelStream& stream) -> Status {

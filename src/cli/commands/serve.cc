@@ -188,6 +188,7 @@ Result<HubOptions> OptionsFor(const MachineArguments& arguments) {
       .tls = tls->InBranch(cluster->config.branch()),
       .data_dir = data,
       .runtime_dir = *runtime,
+      .history_mark = cluster->history_mark(*self, *machine),
       .restarts = std::max<std::uint64_t>(*formats, 1) - 1,
       .first_weights = cluster->config.backup.empty() ? WeightsOf(*first_model, cluster->config)
                                                       : FindFirstBackup(*cluster),

@@ -32,6 +32,8 @@ class HubChannel {
   // Closes the connection, as the hub has sent `what`.
   Error Broken(std::string_view what);
   void Close() { channel_.Close(); }
+  // As in proto::Question.
+  void set_allow_old(bool allowed) { allow_old_ = allowed; }
   // As in BlockingChannel.
   void GiveUpIf(std::function<bool()> give_up) { channel_.GiveUpIf(std::move(give_up)); }
   void Learn(const google::protobuf::RepeatedPtrField<std::string>& addresses);
@@ -53,6 +55,7 @@ class HubChannel {
   BlockingChannel channel_;
   HubDialer dialer_;
   std::uint64_t origin_;
+  bool allow_old_ = false;
   std::string address_;
   Bytes body_;
 };

@@ -6,8 +6,9 @@
 
 namespace headwater {
 
-// As Reader::Open, with a credential that is loaded already.
+// As Reader::Open, with a credential that is loaded already. `allow_old` is as in proto::Question.
 Result<std::unique_ptr<Reader>> OpenReader(TlsContext tls, const std::string& address,
-                                           std::chrono::milliseconds timeout);
+                                           std::chrono::milliseconds timeout,
+                                           bool allow_old = false);
 
 }  // namespace headwater

@@ -96,7 +96,10 @@ class HubReader final : public Reader {
   HubReader(TlsContext tls, AddressBook addresses, Duration timeout)
       : tls_(std::move(tls)), timeout_(timeout), head_(tls_, std::move(addresses), timeout) {}
 
-  Status Connect() { return head_.Connect(); }
+  Status Connect(bool allow_old) {
+    head_.set_allow_old(allow_old);
+    return head_.Connect();
+  }
 
   Result<Version> Newest() override {
     Question question;
@@ -349,11 +352,11 @@ Result<std::unique_ptr<Reader>> Reader::Open(HubAddress hub, std::chrono::millis
 }
 
 Result<std::unique_ptr<Reader>> OpenReader(TlsContext tls, const std::string& address,
-                                           std::chrono::milliseconds timeout) {
+                                           std::chrono::milliseconds timeout, bool allow_old) {
   auto addresses = AddressBook::Parse(address);
   HW_TRY(addresses);
   auto reader = std::make_unique<HubReader>(std::move(tls), *std::move(addresses), timeout);
-  HW_TRY(reader->Connect());
+  HW_TRY(reader->Connect(allow_old));
   return std::unique_ptr<Reader>(std::move(reader));
 }
 

@@ -240,8 +240,10 @@ void Contributor::Describe(proto::Report& report) const {
   }
 }
 
+// A grant to no process only closes a region that was removed.
 bool Contributor::superseded() const {
-  return incarnation() != 0 && context_.ledger.standing(context_.self).incarnation != incarnation();
+  const RegionStanding standing = context_.ledger.standing(context_.self);
+  return incarnation() != 0 && standing.incarnation != incarnation() && standing.nonce != 0;
 }
 
 }  // namespace headwater

@@ -37,12 +37,15 @@ Head::Head(const ClusterConfig& config, const HeadOptions& options, const HeadPo
       shift_lasts_(ports.shift_lasts),
       used_mbit_s_(ports.used_mbit_s),
       machines_(ports.machines),
+      await_witnesses_(ports.await_witnesses),
+      has_witnesses_(ports.has_witnesses),
       region_(&ports.region),
       orders_(context_, ports.to_stripe),
       reports_(config.stripes),
       needed_(context_, orders_, reports_),
       lockstep_(config.stripes, options.journal.shown),
-      serving_(context_, agreement_, ports.journal, lockstep_, tenancy_, options.journal.shown),
+      serving_(context_, agreement_, ports.journal, lockstep_, tenancy_, options.journal.shown,
+               options.last_origin),
       leading_(context_, agreement_, lockstep_, agenda_, std::bind_front(&Head::SendAgenda, this),
                ports.unix_time_s),
       applied_at_(context_.now()) {
@@ -439,7 +442,7 @@ void Head::Report() {
 }
 
 Result<Attestation> Head::VersionAt(std::uint64_t number) const {
-  const Version& newest = served().value();
+  const Version newest = on_disk().value();
   if (number > newest.number) {
     return Error{
         ErrorCode::kRefused,
@@ -478,6 +481,10 @@ void Head::LogDamage() {
 
 std::string Head::waiting_for() const {
   if (!agreement_.leader() && !agreement_.strangers().empty()) return Estrangement();
+  if (serving_.of_other_history()) {
+    return "its disk is of another history than this machine last served, as from before the run "
+           "was started over. So it shows nothing until it hears a leader";
+  }
   if (std::string reason = agreement_.waiting_for(); !reason.empty()) {
     if (agreement_.leader() || !agreement_.may_be_vouched_for()) return reason;
     return fmt::format(
@@ -487,6 +494,10 @@ std::string Head::waiting_for() const {
         config_.regions[context_.self].name);
   }
   if (reports_.disk_failing()) return "its disk is too slow, fails or is full; see its log";
+  if (const auto& standings = context_.ledger.tip().standings;
+      !HasLeadersAgenda() && standings.lower_bound(context_.regions()) != standings.end()) {
+    return "its cluster file lacks a region of the run; give it the newest file";
+  }
   std::optional<VersionNumber> newest = context_.ledger.version();
   if (newest) newest = std::max(newest, leaders_version());
   if (!newest && !config_.backup.empty()) {

@@ -44,6 +44,8 @@ struct HeadPorts {
   // What the hub has lately put on its link, in the busier direction. Also only for the ledger.
   std::function<double()> used_mbit_s = [] { return 0; };
   std::function<proto::Machines()> machines = [] { return proto::Machines(); };
+  std::function<bool()> await_witnesses = [] { return true; };  // These two as in AgreementHost.
+  std::function<bool()> has_witnesses = [] { return true; };
 };
 
 struct HeadOptions {
@@ -51,6 +53,7 @@ struct HeadOptions {
   std::uint64_t nonce = 0;  // Random, and not zero.
   JournalContents journal;
   std::optional<MachineId> machine;  // As in AgreementConfig.
+  std::uint64_t last_origin = 0;     // As in Serving.
 };
 
 class Head : private AgreementHost {
@@ -111,7 +114,7 @@ class Head : private AgreementHost {
   [[nodiscard]] VoterDesk& voter_desk() { return voter_desk_; }
   // What holds up the wish at that desk, by the leader. Empty if nothing is known to.
   [[nodiscard]] const std::string& voters_wait_for() const { return agenda_.voters_wait_for(); }
-  // Requires serving(). Leaves a digest zero if it is no longer known.
+  // Requires on_disk(). Leaves a digest zero if it is no longer known.
   [[nodiscard]] Result<Attestation> VersionAt(std::uint64_t number) const;
 
   // As Agreement::Confirm.
@@ -123,6 +126,7 @@ class Head : private AgreementHost {
   // The version that the hub may show, by the rule in serving.h.
   [[nodiscard]] const std::optional<Version>& served() const { return serving_.served(); }
   [[nodiscard]] bool serving() const { return served().has_value(); }
+  [[nodiscard]] std::optional<Version> on_disk() const { return serving_.on_disk(); }
   // The newest version, by the ledger or the leader. Empty until the hub has had its ledger
   // confirmed since it found its leader: what it heard before a cut may be far behind.
   [[nodiscard]] std::optional<VersionNumber> leaders_version() const;
@@ -155,6 +159,8 @@ class Head : private AgreementHost {
   [[nodiscard]] bool MaySkip() const override { return incarnation() == 0; }
   // Until every stripe has answered, agreement would take a vote's payload for lost.
   [[nodiscard]] bool Informed() const override;
+  bool AwaitWitnesses() override { return await_witnesses_(); }
+  [[nodiscard]] bool HasWitnesses() const override { return has_witnesses_(); }
   [[nodiscard]] proto::Machines Machines() const override { return machines_(); }
   [[nodiscard]] bool Removed(RegionId id) const override { return config_.regions[id].removed; }
   [[nodiscard]] std::string RegionName(RegionId id) const override {
@@ -194,6 +200,8 @@ class Head : private AgreementHost {
   std::function<bool()> shift_lasts_;
   std::function<double()> used_mbit_s_;
   std::function<proto::Machines()> machines_;
+  std::function<bool()> await_witnesses_;
+  std::function<bool()> has_witnesses_;
   RegionalTier* region_;
   StripeOrders orders_;
   StripeReports reports_;

@@ -43,7 +43,9 @@ bool Serving::caught_up() const {
 }
 
 void Serving::NoteLeader() {
-  if (agreement_.leader()) led_at_ = context_.now();
+  if (!agreement_.leader()) return;
+  led_at_ = context_.now();
+  last_origin_ = 0;
 }
 
 void Serving::Advance() {
@@ -64,9 +66,21 @@ void Serving::Advance() {
 
 bool Serving::leaderless() const { return context_.now() >= led_at_ + kLeaderWait; }
 
-// A disk may be current, and yet be from before the run was started over. Only other hubs can tell.
+bool Serving::of_other_history() const {
+  const std::uint64_t origin = context_.ledger.origin().low;
+  return origin != 0 && last_origin_ != 0 && origin != last_origin_;
+}
+
+// A disk may be current, and yet be from before the run was started over.
 bool Serving::belongs() const {
-  return agreement_.leader() || (leaderless() && agreement_.strangers().empty());
+  return agreement_.leader() ||
+         (leaderless() && agreement_.strangers().empty() && !of_other_history());
+}
+
+std::optional<Version> Serving::on_disk() const {
+  if (served_) return served_;
+  const bool rebuilt = leaderless() && belongs() && lockstep_.sound() && lockstep_.at_end();
+  return rebuilt ? lockstep_.applied() : std::nullopt;
 }
 
 // Without a leader, a hub may never learn whether its disk is an old copy. But even that holds only
@@ -75,10 +89,7 @@ bool Serving::belongs() const {
 std::optional<Version> Serving::OfferToRegion(const SiteClaims& claims) {
   if (!lockstep_.level() || !tenancy_.may_show()) return std::nullopt;
   if (served_) return serves_applied() ? served_ : std::nullopt;
-  if (!leaderless() || !lockstep_.sound() || !lockstep_.at_end() ||
-      !agreement_.strangers().empty()) {
-    return std::nullopt;
-  }
+  if (!on_disk()) return std::nullopt;
   const Version& version = lockstep_.applied().value();
   if (!claims.AllWithin(version.number) || version.number < offered_ ||
       (shown_ && version.number < shown_->number)) {

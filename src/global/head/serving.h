@@ -16,13 +16,16 @@ namespace headwater {
 class Serving {
  public:
   // `shown` is the newest version that the disk says an earlier process showed.
+  // `last_origin` names the history that the machine last served, on any disk, or is zero.
   Serving(const HeadContext& context, Agreement& agreement, Journal& journal,
-          const Lockstep& lockstep, const Tenancy& tenancy, std::optional<Version> shown)
+          const Lockstep& lockstep, const Tenancy& tenancy, std::optional<Version> shown,
+          std::uint64_t last_origin)
       : context_(context),
         agreement_(agreement),
         journal_(journal),
         lockstep_(lockstep),
         tenancy_(tenancy),
+        last_origin_(last_origin),
         shown_(shown),
         led_at_(context.now()) {}
 
@@ -44,6 +47,8 @@ class Serving {
   // It stays while a later version is in doubt, and ends with the shift or if the model proves
   // wrong. A region that is cut off may train without it.
   [[nodiscard]] const std::optional<Version>& served() const { return served_; }
+  // That, or without a leader the last that the disks rebuild, though they may be old copies.
+  [[nodiscard]] std::optional<Version> on_disk() const;
   [[nodiscard]] bool serves_applied() const { return served_ && served_ == lockstep_.applied(); }
   // The newest, also by earlier processes if the disk says.
   [[nodiscard]] const std::optional<Version>& shown() const { return shown_; }
@@ -56,6 +61,8 @@ class Serving {
   [[nodiscard]] bool caught_up() const;
   // For longer than it takes to find one.
   [[nodiscard]] bool leaderless() const;
+  // Whether only a leader can show that its disk is of this run.
+  [[nodiscard]] bool of_other_history() const;
 
  private:
   [[nodiscard]] bool belongs() const;
@@ -66,6 +73,7 @@ class Serving {
   const Lockstep& lockstep_;
   const Tenancy& tenancy_;
 
+  std::uint64_t last_origin_;  // Until it hears a leader.
   std::optional<Version> shown_;
   std::optional<VersionNumber> must_reach_;  // The most that any process here may have shown.
   std::optional<Version> served_;

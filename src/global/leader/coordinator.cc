@@ -62,6 +62,8 @@ void Coordinator::OnReport(RegionId from, const proto::Report& report, Instant n
 }
 
 Coordinator::Effects Coordinator::Advance(bool can_propose, Instant now) {
+  if (const auto& standings = ledger_.tip().standings; !standings.empty())
+    roster_.SetGranted(standings.rbegin()->first + 1);
   roster_.SetTime(now);
   if (can_propose && restore_ == RestoreStage::kProposed) {
     restore_ = RestoreStage::kNone;

@@ -95,9 +95,10 @@ std::uint32_t HubRoster::known_to(RegionId region) const {
 std::uint32_t HubRoster::RegionsToKnow() const {
   for (std::uint32_t count = size(); count > 0; --count) {
     const RegionId last = count - 1;
-    if (!heard(last) || removed(last) || (count > granted_ && !config_.voters().has(last))) continue;
+    if (!heard(last) || removed(last) || (count > granted_ && !config_.voters().has(last)))
+      continue;
     const auto voters = std::ranges::count_if(replicas_, [&](RegionId region) {
-      return region < size() && heard(region) && known_to(region) >= count &&
+      return region < count && heard(region) && known_to(region) >= count &&
              report(region).voting() && !report(region).disk_failing();
     });
     if (std::cmp_greater(voters, replicas_.size() / 2)) return count;

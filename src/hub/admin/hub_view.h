@@ -31,6 +31,9 @@ inline Error CannotAnswerYet(const std::string& cause) {
 // fail with kUnavailable until the hub has recovered, and while its disk holds it up.
 class HubView {
  public:
+  // What an answer may come from. The second is for Question::allow_old.
+  enum class Disk : std::uint8_t { kRecovered, kAny };
+
   virtual ~HubView() = default;
 
   virtual proto::Picture Look(const proto::Look& look) = 0;
@@ -38,14 +41,14 @@ class HubView {
   virtual Result<std::uint64_t> Origin() = 0;
   // The text that it last took anything from. It never waits.
   virtual std::string ClusterFile() = 0;
-  virtual Result<Version> Newest() = 0;
+  virtual Result<Version> Newest(Disk disk) = 0;
   // As Ledger::TensorsToExport. Only for a hub that has a version.
   virtual Result<std::vector<TensorSpec>> Tensors() = 0;
   // As Head::VersionAt.
-  virtual Result<proto::Version> VersionAt(std::uint64_t number) = 0;
+  virtual Result<proto::Version> VersionAt(std::uint64_t number, Disk disk) = 0;
   // Passes `wish` on first, if there is one.
   virtual Result<proto::History> History(const std::optional<proto::Wish>& wish) = 0;
-  virtual Result<proto::DataAnswer> Data(const proto::DataQuery& query) = 0;
+  virtual Result<proto::DataAnswer> Data(const proto::DataQuery& query, Disk disk) = 0;
   // As EvaluationDesk::Ask.
   virtual Result<bool> Record(const proto::Evaluation& evaluation) = 0;
   // As QuarantineDesk::Ask.
@@ -53,9 +56,12 @@ class HubView {
   // The ledger's newest version, once a majority has confirmed that none newer was acknowledged
   // before this call. The hub may not hold its values yet.
   virtual Result<proto::Answer::Acknowledged> Acknowledged(Duration patience) = 0;
-  virtual Result<std::vector<std::string>> Manifests(std::uint64_t first_index,
-                                                     std::uint32_t most) = 0;
-  virtual Result<proto::LedgerFindings> Find(const proto::LedgerQuery& query) = 0;
+  virtual Result<std::vector<std::string>> Manifests(std::uint64_t first_index, std::uint32_t most,
+                                                     Disk disk) = 0;
+  Result<std::vector<std::string>> Manifests(std::uint64_t first_index, std::uint32_t most) {
+    return Manifests(first_index, most, Disk::kRecovered);
+  }
+  virtual Result<proto::LedgerFindings> Find(const proto::LedgerQuery& query, Disk disk) = 0;
   // Drains the region or resumes it, also before it has recovered.
   virtual Result<Rest> Drain(bool drained) = 0;
   // As Agreement::Vouch, so only before it has recovered.

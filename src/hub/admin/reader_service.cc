@@ -118,13 +118,14 @@ class Conversation {
     if (question.has_pull()) return SendPart(question.pull());
     if (question.has_hold()) return Send(Hold(question.hold()));
     if (hub_ == nullptr) return Send(Redirect());
+    disk_ = question.allow_old() ? HubView::Disk::kAny : HubView::Disk::kRecovered;
     switch (question.kind_case()) {
       case proto::Question::kNewest:
-        return Send(AnswerOf(hub_->Newest()));
+        return Send(AnswerOf(hub_->Newest(disk_)));
       case proto::Question::kModel:
-        return Send(Model(hub_->Newest()));
+        return Send(Model(hub_->Newest(disk_)));
       case proto::Question::kModelOf:
-        return Send(Model(hub_->VersionAt(question.model_of())));
+        return Send(Model(hub_->VersionAt(question.model_of(), disk_)));
       case proto::Question::kHistory:
         return Send(History(std::nullopt));
       case proto::Question::kWish:
@@ -173,7 +174,7 @@ class Conversation {
 
   Result<proto::Answer> Entries(const proto::Question::Entries& wanted) {
     const auto manifests = hub_->Manifests(std::max<std::uint64_t>(wanted.first_index(), 1),
-                                           std::min(wanted.most(), kMaxEntries));
+                                           std::min(wanted.most(), kMaxEntries), disk_);
     HW_TRY(manifests);
     proto::Answer answer;
     proto::Answer::Entries& entries = *answer.mutable_entries();
@@ -193,7 +194,7 @@ class Conversation {
       return Error{ErrorCode::kInvalid, "no delta can have the id " + delta.Text() +
                                             ": incarnations and sequences count from 1"};
     }
-    auto findings = hub_->Find(query);
+    auto findings = hub_->Find(query, disk_);
     HW_TRY(findings);
     proto::Answer answer;
     *answer.mutable_findings() = *std::move(findings);
@@ -280,7 +281,7 @@ class Conversation {
   Result<proto::Answer> Data(const proto::DataQuery& query) {
     if (query.has_bar() && !MayOperate(channel_->peer()))
       return Error{ErrorCode::kRefused, kOnlyOperators};
-    auto data = hub_->Data(query);
+    auto data = hub_->Data(query, query.has_bar() ? HubView::Disk::kRecovered : disk_);
     HW_TRY(data);
     proto::Answer answer;
     *answer.mutable_data() = *std::move(data);
@@ -390,6 +391,7 @@ class Conversation {
   const ClusterConfig& config_;
   std::atomic<int>& model_reads_;
   StripeView::Held held_;
+  HubView::Disk disk_ = HubView::Disk::kRecovered;  // For the present question.
 };
 
 }  // namespace

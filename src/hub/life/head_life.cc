@@ -33,12 +33,13 @@ HeadLife::Effects HeadLife::OnTick(const Facts& facts, Instant now) {
        .outranked_by = aside ? std::optional(Standing::OfRank(facts.outranked_by)) : std::nullopt},
       now);
   const bool has_work = progress_.has_work || facts.has_open_delta;
+  had_open_delta_ = facts.has_open_delta;
   Effects effects;
   if (std::exchange(aside_, aside) != aside) effects.aside = aside;
   // The workers must first hear that their work is judged.
   if (has_work || !told_.has_work) effects.ending = OwnEnding(facts, has_work);
   if (effects.ending) {
-    effects.ending->loses_work = has_work;
+    effects.ending->loses_work = has_work || lost_work_;
     return effects;
   }
   const std::uint64_t incarnation = facts.has_crew ? progress_.incarnation : 0;

@@ -69,6 +69,7 @@ class HeadLife {
   void OnProgress(Progress progress);
   // Its Head has left the last shift, whose incarnation no new worker may claim.
   void OnShiftEnded() {
+    lost_work_ = lost_work_ || (leaving_ && (progress_.has_work || had_open_delta_));
     progress_.incarnation = 0;
     progress_.has_work = progress_.stocked = false;
   }
@@ -88,6 +89,8 @@ class HeadLife {
   Candidacy candidacy_;
   Progress progress_;
   bool leaving_ = false;
+  bool had_open_delta_ = false;  // At the last tick.
+  bool lost_work_ = false;       // With a shift, since it was asked to stop.
   bool aside_ = false;
   Title told_;
 };

@@ -32,6 +32,7 @@ LifeCycle::LifeCycle(Rules rules) : rules_(std::move(rules)), waiting_for_(kStar
 LifeCycle::Effects LifeCycle::OnTick(const Facts& facts, Instant now) {
   Effects effects;
   if (over_) return effects;
+  disk_has_claim_ = facts.on_disk.claim.has_value();
   if (facts.outlived) {
     Fail({ErrorCode::kRefused, fmt::format("{} {}", rules_.disk, kOfAnEarlierStart)}, effects);
     return effects;
@@ -199,8 +200,9 @@ LifeCycle::Effects LifeCycle::OnLeave(Lending lending, Instant now) {
   if (!lend_until_) lend_until_ = now + rules_.takeover;
   const bool lends =
       lending == Lending::kUnderWay || (lending == Lending::kPossible && now < *lend_until_);
-  if (!lends) over_ = true;
-  return {};
+  if (lends) return {};
+  over_ = true;
+  return rules_.has_spares && disk_has_claim_ ? Effects{StillNeeds(rules_.disk)} : Effects();
 }
 
 LifeCycle::Effects LifeCycle::HandOver(Lending lending, Instant now) {

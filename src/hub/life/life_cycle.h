@@ -152,6 +152,7 @@ class LifeCycle {
   std::optional<Open> assignment_;
   std::optional<StripeId> held_;  // The last stripe, until it is known to be another machine's.
   bool has_served_ = false;
+  bool disk_has_claim_ = false;
   bool may_be_drained_ = true;  // It has been nothing but the head since it last forgot the drain.
   Instant record_at_;
   std::optional<Instant> listen_at_;   // Once it has failed to.

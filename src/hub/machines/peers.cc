@@ -548,17 +548,30 @@ void Peers::Show(proto::MachineFiles files) {
   files_ = std::move(files);
 }
 
+bool Peers::OthersGaveUpHead() const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::all_of(followed_, [this](const auto& each) {
+    return placement_.StanceOf(each.first) && each.second.files.gave_up_head();
+  });
+}
+
 std::uint64_t Peers::heads_origin() const {
   const std::scoped_lock lock(mutex_);
   const std::optional<MachineId> head = placement_.HolderOf(0);
-  return !head ? 0 : *head == self_ ? files_.origin() : followed_.at(*head).files.origin();
+  return head ? FilesOf(*head).origin() : 0;
+}
+
+std::uint64_t Peers::stocked_origin() const {
+  const std::scoped_lock lock(mutex_);
+  const std::optional<MachineId> head = placement_.HolderOf(0);
+  return head && placement_.StanceOf(*head).value().stocked ? FilesOf(*head).origin() : 0;
 }
 
 proto::Machines Peers::Roll() const {
   const std::scoped_lock lock(mutex_);
   proto::Machines roll;
   for (MachineId machine = 0; machine < listed().size(); ++machine) {
-    const proto::MachineFiles& files = machine == self_ ? files_ : followed_.at(machine).files;
+    const proto::MachineFiles& files = FilesOf(machine);
     if (!placement_.StanceOf(machine) && machine >= config_.stripes) {
       roll.add_spares_down(machine);
     } else if (!placement_.StanceOf(machine) || !files.has_holds_run()) {

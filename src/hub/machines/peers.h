@@ -64,8 +64,12 @@ class Peers {
   void Show(proto::MachineFiles files);
   // By what each machine has shown, this one too.
   [[nodiscard]] proto::Machines Roll() const;
+  // Whether every other machine is heard, and can't prove a disk of stripe 0 current.
+  [[nodiscard]] bool OthersGaveUpHead() const;
   // Names the history of the head's ledger. Zero while none is heard of.
   [[nodiscard]] std::uint64_t heads_origin() const;
+  // The same, but zero unless the head's hub is stocked.
+  [[nodiscard]] std::uint64_t stocked_origin() const;
 
   [[nodiscard]] std::optional<MachineId> HolderOf(StripeId stripe) const;
   [[nodiscard]] Holders holders() const;
@@ -128,6 +132,9 @@ class Peers {
   void Refuse(PeerLink& link, const std::string& cause);
   void NoteConflict(const std::string& cause);
   void DropOffer();
+  [[nodiscard]] const proto::MachineFiles& FilesOf(MachineId machine) const {
+    return machine == self_ ? files_ : followed_.at(machine).files;
+  }
   [[nodiscard]] std::string Mismatch(const proto::PeerFrame::Hello& hello) const;
   std::shared_ptr<PeerLink> Dial(MachineId machine, proto::PeerFrame::Hello hello = {});
 

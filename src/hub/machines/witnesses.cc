@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "agreement/timing.h"
+
 namespace headwater {
 namespace {
 
@@ -51,6 +53,7 @@ void Witnesses::Seat(StripeId stripe, const proto::PeerFrame::Ready& said, Send 
   if (worker.send) return;
   worker = {std::move(send), said};
   TellOne(worker);
+  if (AllHaveIt()) overdue_ = false;
 }
 
 void Witnesses::Unseat(StripeId stripe) {
@@ -88,21 +91,36 @@ void Witnesses::Tell(std::uint64_t stamp, std::uint64_t entries) {
   for (auto& [stripe, worker] : workers_) TellOne(worker);
 }
 
+bool Witnesses::AllHaveIt() const {
+  return std::ranges::all_of(workers_, [](const auto& entry) {
+    return entry.second.send && entry.second.unanswered == 0;
+  });
+}
+
 void Witnesses::Await() {
-  const auto all_have_it = [this] {
-    return std::ranges::all_of(workers_, [](const auto& entry) {
-      return entry.second.send && entry.second.unanswered == 0;
-    });
-  };
   std::unique_lock lock(mutex_);
-  answered_.wait(lock, [&] { return stopped_ || all_have_it(); });
-  if (!all_have_it()) throw WriteAbandoned();
+  answered_.wait(lock, [this] { return stopped_ || AllHaveIt(); });
+  if (!AllHaveIt()) throw WriteAbandoned();
+}
+
+bool Witnesses::AwaitBriefly() {
+  std::unique_lock lock(mutex_);
+  overdue_ = !answered_.wait_for(lock, paxos::kHeartbeat, [this] { return AllHaveIt(); });
+  return !overdue_;
+}
+
+bool Witnesses::present() const {
+  const std::scoped_lock lock(mutex_);
+  return !overdue_ && std::ranges::all_of(
+                          workers_, [](const auto& entry) { return entry.second.send != nullptr; });
 }
 
 void Witnesses::OnAnswer(StripeId stripe) {
   const std::scoped_lock lock(mutex_);
   std::size_t& unanswered = workers_.at(stripe).unanswered;
-  if (unanswered > 0 && --unanswered == 0) answered_.notify_all();
+  if (unanswered == 0 || --unanswered > 0 || !AllHaveIt()) return;
+  overdue_ = false;
+  answered_.notify_all();
 }
 
 void Witnesses::Stop() {

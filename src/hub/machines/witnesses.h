@@ -1,7 +1,7 @@
 // A hub's workers vouch for the head's disk after its machine has rebooted.
 //
 // Each write to the head's journal has a random stamp, which every worker keeps in its runtime
-// folder. A promise or a vote returns only once they all have it. A disk whose stamp enough workers
+// folder. A promise or a vote counts only once they all have it. A disk whose stamp enough workers
 // hold then lacks none of those. Nor does it lack a version that the hub has shown, since a worker
 // gets an entry's stamp before the order to apply it.
 // spec/vouch.pml is the model.
@@ -44,6 +44,10 @@ class Witnesses {
   void Tell(std::uint64_t stamp, std::uint64_t entries);
   // Returns once every stripe has a worker with the newest stamp. Throws WriteAbandoned after Stop.
   void Await();
+  // The same for a vote, but it returns false in time for a leader's next heartbeat.
+  bool AwaitBriefly();
+  // Whether every stripe has a worker, and all have answered since the last wait in vain.
+  [[nodiscard]] bool present() const;
   void OnAnswer(StripeId stripe);
   void Stop();
 
@@ -55,11 +59,13 @@ class Witnesses {
   };
 
   void TellOne(Worker& worker) const;
+  [[nodiscard]] bool AllHaveIt() const;
 
   mutable std::mutex mutex_;
   std::condition_variable answered_;
   std::map<StripeId, Worker> workers_;
   std::optional<proto::PeerFrame> newest_;
+  bool overdue_ = false;
   bool stopped_ = false;
 };
 

@@ -1,0 +1,16 @@
+# A hub with an old cluster file shut a new voter out
+
+**Found by** an independent test of changing the voters.
+
+**How it showed.** A dead voter was replaced as the manual says, and its hub then returned with the file that it had. With one other voter down, no version came in 30 s.
+
+**Cause.** The leader counted only the regions that every hub it heard had in its file. That rule is from when added regions never voted.
+
+**Fix.** Once a region votes or has had a grant, a hub that lacks it is the one that is left out, and says so. The old rule stays for a region that is only being added.
+
+**A wrong guess.** To leave such a hub out always would stop versions where it votes and the majority needs it. So the leader takes the most regions that a majority of the voters knows.
+Our first count included voters beyond those regions, and the property test failed at its 385th case.
+
+**Tests.** `StaleFiles.*`, one of them over 20,000 drawn sets of files.
+
+**Cost.** The returning hub's work doesn't count until it has the new file.
