@@ -9,7 +9,7 @@
 **Fix.** `join` refuses such copies until a place ties or parts them. [saved-names](../saved-names.md#tied-stages) has the options.
 
 That missed copies in modules of one kind, which look like two stages with one seed. The site now watches such pairs, and raises if they stay equal while they move.
-Mere movement doesn't do: weight decay keeps any two equal while they have no gradient. So some value must have grown. That costs a gather in each step while a pair is equal, for at most 256 steps.
+Mere movement doesn't do: weight decay keeps any two equal while they have no gradient. So some value must have grown. That costs a gather in each step while a pair is equal. A limit of 256 steps missed a pair that was unfrozen later, and is gone.
 A tied pair that has no gradient until a merge's noise has parted it is still missed.
 
 **Tests.** `test_ranges_of_padded_tied_and_fused_tensors_give_the_whole_model` and `undeclared.py`.

@@ -9,7 +9,6 @@ from headwater.pytorch.samples import Values, as_values, spread_over
 from headwater.pytorch.tensors import ModelTensor
 
 FEWEST_DISTINCT = 16  # Of sampled values. Zeros, ones and the like are equal with no tie.
-WATCHED_STEPS = 256  # Matrices that are still equal by then have had no gradient.
 
 
 def aliases_of(ranks: Ranks, tensors: list[ModelTensor]) -> dict[str, list[str]]:
@@ -55,16 +54,16 @@ class EqualMatrices:
     def __init__(self, ranks: Ranks, parameters: list[ModelTensor]) -> None:
         self._ranks = ranks
         self._first = self._now = _undeclared(parameters) if ranks.count > 1 else {}
-        self._steps_left = WATCHED_STEPS
+        self._has_equal = True
         self.check()
 
     def look(self) -> None:
         """Between steps, when each rank has the whole of its parameters."""
-        self._now = {each: _sample_of(each) for each in self._now if self._steps_left}
+        self._now = {each: _sample_of(each) for each in self._now}
 
     def check(self) -> None:
         """All ranks must call it."""
-        if not self._steps_left:
+        if not self._has_equal:
             return
         # Weight decay alone keeps any two equal, but makes no value grow.
         own = [
@@ -81,7 +80,7 @@ class EqualMatrices:
                         raise HeadwaterError(f"{_complaint(name, first)}. A tie needs a new run")
                     equal.add(digest)
         self._now = {each: now for each, now in self._now.items() if _digest(now) in equal}
-        self._steps_left = self._steps_left - 1 if equal else 0
+        self._has_equal = bool(equal)
 
 
 def _sample_of(tensor: ModelTensor) -> Values:

@@ -31,10 +31,10 @@ def train_stage(is_tied, seed, join):
     torch.manual_seed(seed)
     layer = nn.Linear(16, 16, bias=False)
     optimizer = dice.choice([torch.optim.SGD, torch.optim.AdamW])(layer.parameters(), 0.01)
-    optimizer.param_groups[0]["weight_decay"], idle = 1e-3, dice.randrange(3)
+    optimizer.param_groups[0]["weight_decay"], idle = 1e-3, dice.randrange(3) + 300 * (seed == 4)
     torch.manual_seed(seed + (0 if is_tied else dist.get_rank()))
     with join([nn.ModuleDict({f"stage{dist.get_rank()}": layer})], optimizer):
-        for step in range(6):
+        for step in range(max(6, idle + 3)):
             layer.weight.grad = torch.randn(16, 16) * (step >= idle)
             optimizer.step()
     return layer.weight.data
@@ -63,5 +63,6 @@ if __name__ == "__main__":
     experts_of_one_name_are_no_copies()
     for case in product([True, False], range(4)):
         equal_matrices_train_apart_unless_they_are_tied(*case)
+    equal_matrices_train_apart_unless_they_are_tied(True, 4)
     print("passed")
     dist.destroy_process_group()
