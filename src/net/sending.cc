@@ -15,7 +15,9 @@ Sending SendingOf(int socket) {
   ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
   return {.done = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0,
           .busy = std::chrono::microseconds(info.tcpi_busy_time),
-          .least_round_trip = std::chrono::microseconds(info.tcpi_min_rtt)};
+          .least_round_trip = std::chrono::microseconds(info.tcpi_min_rtt),
+          .round_trip = std::chrono::microseconds(info.tcpi_rtt),
+          .acknowledged_bytes = info.tcpi_bytes_acked};
 }
 
 void LimitSending(int socket, std::optional<double> bytes_per_s) {

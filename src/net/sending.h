@@ -1,6 +1,7 @@
 // What the kernel knows of a TCP socket's sending, and its pace.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 
 #include "base/time.h"
@@ -11,6 +12,8 @@ struct Sending {
   bool done = true;  // The peer has acknowledged all that was written.
   Duration busy{};   // For how long, in all, that was not so.
   Duration least_round_trip{};
+  Duration round_trip{};
+  std::uint64_t acknowledged_bytes = 0;
 };
 
 // The defaults, if the socket is closed.

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "net/arrivals.h"
+#include "net/sending.h"
+
 namespace headwater {
 namespace {
 
@@ -118,8 +121,28 @@ Status PeerLink::OnFrame(const proto::PeerPiece& header, Bytes& piece) {
   return {};
 }
 
+void PeerLink::Yield() {
+  Post([this] { pace_ = YieldingPace(); });
+}
+
+void PeerLink::Pace() {
+  if (!pace_) return;
+  const int socket = channel().socket().native_handle();
+  const Sending sending = SendingOf(socket);
+  const Instant now = Clock::now();
+  const double seconds = ToSeconds(std::max(kTick, now - std::exchange(paced_at_, now)));
+  const auto bytes = static_cast<double>(sending.acknowledged_bytes - acknowledged_bytes_);
+  acknowledged_bytes_ = sending.acknowledged_bytes;
+  if (sending.done) return;
+  LimitSending(socket,
+               pace_->Follow(bytes / seconds, sending.round_trip - sending.least_round_trip));
+}
+
 void PeerLink::OnTick() {
-  if (const Duration patience = patience_; silent_for() > patience) {
+  Pace();
+  // One frame may take longer than that.
+  if (const Duration patience = patience_;
+      silent_for() > patience && SinceDataArrived(channel().socket().native_handle()) > patience) {
     End({ErrorCode::kUnavailable, fmt::format("it was silent for {} s", ToSeconds(patience))});
   } else if (queued() == 0 && !refused_ && Clock::now() - sent_at_ >= heartbeat_.load()) {
     Send({});

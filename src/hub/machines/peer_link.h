@@ -10,6 +10,7 @@
 #include <optional>
 #include <string>
 
+#include "hub/machines/yielding_pace.h"
 #include "net/frame_loop.h"
 #include "proto/peer.pb.h"
 
@@ -40,6 +41,8 @@ class PeerLink : public FrameLoop<proto::PeerPiece, proto::PeerPiece> {
   void Bear(Duration silence) { patience_ = silence; }
   // The other side bears this much.
   void BeatFor(Duration silence) { heartbeat_ = HeartbeatOf(silence); }
+  // From now on, what it sends gives way to all else on its path.
+  void Yield();
   void Send(const proto::PeerFrame& frame);
   // Frames wait while there is no receiver. When this returns, the one before is not running. A
   // receiver may not call it.
@@ -68,6 +71,7 @@ class PeerLink : public FrameLoop<proto::PeerPiece, proto::PeerPiece> {
   asio::awaitable<void> Connect(std::shared_ptr<FrameLoop> self, std::string address);
   void Begin(std::shared_ptr<Channel> channel);
   void QueuePieces(const std::shared_ptr<const std::string>& body);
+  void Pace();
   void Deliver(std::optional<Parcel> arrived);
 
   Status OnFrame(const proto::PeerPiece& header, Bytes& piece) override;
@@ -84,6 +88,9 @@ class PeerLink : public FrameLoop<proto::PeerPiece, proto::PeerPiece> {
   std::string arriving_;  // The pieces of a frame so far.
   bool refused_ = false;
   Instant sent_at_;
+  std::optional<YieldingPace> pace_;
+  Instant paced_at_;
+  std::uint64_t acknowledged_bytes_ = 0;  // By then.
 
   std::atomic<std::uint64_t> outbox_bytes_ = 0;
 

@@ -310,6 +310,7 @@ void Peers::Greet(const std::shared_ptr<PeerLink>& link, const Frame::Hello& hel
     return Refuse(*link, mismatch + "; give every machine the same file, and restart it");
   }
   if (hello.has_loan()) {
+    link->Yield();
     asked_.push_back({hello.from(), hello.loan(), link});
     return;
   }
