@@ -28,6 +28,24 @@ TEST(ModelFeed, MembersAreRepeatedOnlyAfterAChange) {
   EXPECT_THAT(names, ElementsAre(2, 0, 1));
 }
 
+TEST(ModelFeed, AfterAShiftSitesLikeTheDonorGoFirstAndThenAllOthers) {
+  const auto earlier = [](std::uint64_t round) {
+    return RegionalLabel{.hub_nonce = kNonce + 1, .round = round};
+  };
+  ModelFeed feed;
+  feed.Publish({.label = {.hub_nonce = kNonce, .round = 1}}, {});
+  feed.ResumedFrom({earlier(7)});
+  for (ConnectionId site = 0; site < 50; ++site) {
+    feed.Subscribe(site, {.name = std::to_string(site), .held = earlier(site < 20 ? 6 : 7)});
+  }
+  ASSERT_TRUE(feed.Advance().copy);
+  feed.Copied(1);
+  const std::vector<ModelFeed::Transfer> first = feed.Advance().transfers;
+  EXPECT_EQ(first.size(), 30);
+  for (const ModelFeed::Transfer& transfer : first) feed.Sent(transfer.connection);
+  EXPECT_EQ(feed.Advance().transfers.size(), 20);
+}
+
 TEST(ModelFeed, JoinsAreLimitedBySitesAndNotByRanks) {
   ModelFeed feed;
   feed.Publish({.label = {.hub_nonce = kNonce, .round = 1}}, {});

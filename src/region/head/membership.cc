@@ -78,6 +78,7 @@ bool Membership::resuming(Instant now) const {
 }
 
 void Membership::Seeded(proto::RegionPass::Kind pass) {
+  if (pass == proto::RegionPass::RESUME) feed_.ResumedFrom(given_);
   if (pass == proto::RegionPass::FIRST_WEIGHTS) {
     has_first_weights_ = true;
     admission_.WantFirstWeights(false);
@@ -318,9 +319,13 @@ void Membership::AskDonor(Instant now) {
   donation_->exchange.Begin(stripes_.NewUpdateId());
   stripes_.Expect(site.connections(), donation_->exchange.id(), true,
                   request->label ? site.first().layout.get() : nullptr);
+  given_.clear();
   for (const auto& [index, rank] : site.ranks) {
     donation_->exchange.Offer(rank.hello, {});
-    if (request->label) continue;  // Each stripe asks for what it lacks.
+    if (request->label) {
+      given_.push_back(rank.hello.held.value());
+      continue;  // Each stripe asks for what it lacks.
+    }
     proto::ToSite message;
     message.mutable_ask()->set_first_weights(true);
     driver_.Send(rank.connection, std::move(message));

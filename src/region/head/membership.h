@@ -123,7 +123,8 @@ class Membership {
   std::optional<Instant> returns_due_at_;
   std::optional<Instant> gift_stalled_at_;  // Once a site was asked for its P, unless more comes.
   std::optional<Donation> donation_;
-  bool seeding_ = false;  // A gift waits for its pass.
+  bool seeding_ = false;              // A gift waits for its pass.
+  std::vector<RegionalLabel> given_;  // By the ranks of the last donor.
   bool has_first_weights_ = false;
 };
 

@@ -36,6 +36,7 @@ void ModelFeed::Publish(const Publication& publication, std::vector<std::string>
   if (!list || *list != members) {
     list = std::make_shared<const std::vector<std::string>>(std::move(members));
   }
+  if (!publication.difference) resumed_from_.clear();
   const std::size_t kept = publication.difference ? DifferencesToKeep() - 1 : 0;
   while (recent_.size() > kept) DropOldest();
   recent_.push_back({publication.label, std::move(list), publication.difference, publication.thin,
@@ -85,6 +86,11 @@ void ModelFeed::Subscribe(ConnectionId connection, const Applicant& hello) {
     follower.least_version = std::max(follower.least_version, OldestVersionToBeginAt());
   } else if (hello.held->hub_nonce == newest().label.hub_nonce && hello.held->round <= round()) {
     follower.round = hello.held->round;
+  } else {
+    follower.returns = !resumed_from_.empty();
+    follower.like_donor = std::ranges::any_of(resumed_from_, [&](const RegionalLabel& given) {
+      return given.hub_nonce == hello.held->hub_nonce && given.round == hello.held->round;
+    });
   }
   follower.as_greeted = hello.held.has_value();
   const std::optional<RegionalLabel>& cut = hello.portions_of;
@@ -119,14 +125,16 @@ void ModelFeed::Sent(ConnectionId connection) {
     follower.of_portions = portions_;
   }
   follower.round = round;
-  follower.as_greeted = false;
+  follower.as_greeted = follower.returns = follower.like_donor = false;
 }
 
 ModelFeed::Effects ModelFeed::Advance() {
   Effects effects;
   if (all_served_) return effects;
   std::set<std::string_view> joining;
+  bool patching = false;
   for (const auto& [connection, follower] : followers_) {
+    patching = patching || follower.like_donor;
     if (follower.fetches_whole()) joining.insert(follower.site);
   }
   std::map<std::uint32_t, Portions> awaited;  // By how many a model has.
@@ -137,7 +145,8 @@ ModelFeed::Effects ModelFeed::Advance() {
       if (follower.portions.any()) follower.of_portions = 1;
       follower.portions.reset();
     }
-    const bool has_place = joining.contains(follower.site) || joining.size() < kWholeTransfers;
+    const bool has_place = follower.like_donor || joining.contains(follower.site) ||
+                           (!patching && (follower.returns || joining.size() < kWholeTransfers));
     if (const std::optional<Choice> choice = Next(follower, has_place)) {
       effects.transfers.push_back({connection, Begin(follower, *choice), follower.as_greeted});
       if (follower.fetches_whole()) joining.insert(follower.site);

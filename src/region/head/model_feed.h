@@ -45,6 +45,9 @@ class ModelFeed {
       : stripes_(stripes), most_differences_(kDifferences + 32 / model_bits) {}
 
   void Publish(const Publication& publication, std::vector<std::string> members);
+  // The model just published was resumed from ranks that hold these. Others that hold one need only
+  // patches, so they go first. No site of an earlier hub waits for a place, or it would need more.
+  void ResumedFrom(std::vector<RegionalLabel> held) { resumed_from_ = std::move(held); }
   void Copied(std::uint64_t round);
 
   // Requires a model that is no older than the rank has seen.
@@ -88,6 +91,8 @@ class ModelFeed {
     std::optional<Digest> own_weights;
     bool as_greeted = false;  // As in Transfer.
     Members members;          // That it was last told.
+    bool returns = false;     // Its model is still one from before this hub resumed.
+    bool like_donor = false;  // That too, with a model that the donor had.
   };
   struct Choice {
     proto::Model::Kind kind;
@@ -113,6 +118,7 @@ class ModelFeed {
   std::uint32_t copy_portions_ = 1;
   std::uint32_t turn_ = 0;
   std::deque<Published> recent_;
+  std::vector<RegionalLabel> resumed_from_;
   std::map<ConnectionId, Follower> followers_;
   std::optional<std::uint64_t> copy_;  // Its round.
   std::vector<proto::RegionOrder::Kept> dropped_;
