@@ -379,3 +379,8 @@ A second reader found these checks weaker than at f12d6084, or unsure. The repai
 | The simulator's bare hub drops a wish for other voters after 5 s | That came after [14 seeds had failed](bugs/open-change-undoes-takeovers.md), and the code named no reason | Unchanged. It mirrors `VoterDesk::kWishLasts`, which is 2 s. `promote` and `demote` ask again until `--wait-s` is up, so what those seeds showed can still happen, and has its own expected failure |
 
 **Still open.** At 1.2 bits, the lab's marks can miss one update that is lost from every delta of a short run.
+
+## Who holds a given model
+
+`ModelFeed.AfterARestartOnlyRanksWithoutTheGivenModelFetchIt` tested a rule that has [moved from the head to the stripes](kept-rounds.md).
+`ModelTrail`'s test of the same name has the same five ranks and the same answers, and `Shifts.*` count the real bytes.

@@ -231,7 +231,7 @@ The draft in `ee1ceaf8` counted the 10 s from a machine's first work on its stri
 
 ### What is left
 
-**Why keeping the values is harder.** This is from reading the code, and nothing of it was built.
+**Why keeping the values is harder.** This was from reading the code. [It was built later](kept-rounds.md).
 
 - A survivor's P can stand for its part of the gift only if it has the very round that the site holds. A fault during a fold leaves the survivors one round ahead of the site.
 - A difference can't be taken back bit for bit. So the survivors must also keep their last differences, and the next shift must send them, or the gift is whole after many faults.

@@ -25,3 +25,7 @@ Taking the site's own decision out mended it: 600 seeds pass.
 
 **Limit.** A rank whose update is in no version, and whose peers have ended, gets no fate, since they might have heard a refusal. Its `leave` fails at its time limit.
 `test_a_rank_learns_its_updates_fate_though_its_hub_and_its_peer_ended` is expected to fail. Its rank had no receipt, and no fate after 80 s. One that had its receipt did learn of the loss.
+
+**No fate can be right there.** Take two runs in which rank 0 has sent its part, and has heard nothing. In the first, the hub dies before it judges the update. In the second, it refuses the update, tells only rank 1, and dies.
+Rank 1 then ends. A refusal reaches the ledger only with the next delta, so rank 0, the ledger and the next hub are the same in both runs. Yet rank 0 must hear the refusal in the second, and there was none in the first.
+To hold every refusal back until the ledger has it would mend that, but a cut-off region's broken site could then never start afresh. `leave` alone could fail sooner, since the update is in no version either way. That was not built.
