@@ -1,4 +1,4 @@
-# Two Trainers shared a set, but numbered its files differently
+# Two Trainers shared a set, but numbered its files differently (partly open)
 
 **Found by** an independent test of the clients. Numbering a shuffled stream's files by their names had caused it.
 
@@ -6,7 +6,12 @@
 
 **Cause.** Equal seeds gave both sites one set, but their names sorted differently.
 
-**Fix.** The callback undoes the shuffle, and so numbers the files as they were listed, like those of a stream with no shuffle. `datasets` keeps each shuffle's generator unused, in its releases 4.7 and 5.3, so the permutation can be drawn again.
-Names still serve for `buffer_size=1` under release 5, which keeps no generator. A natural sort would have mended only the first trigger.
+**Fix.** Files are sorted by their names without folders, with numbers compared as numbers. Equal names count as they were listed, for which the callback undoes the shuffle.
+`datasets` keeps each shuffle's generator unused, in its releases 4.7 and 5.3, so the permutation can be drawn again.
 
-**Test.** `shuffled_streams.py`, whose sites now name their files at random. It also undoes nested shuffles of joined streams. The fix costs nothing.
+**What went wrong.** The first fix used only the listed order. An independent test of it listed the files with an unsorted `glob`, and lost the same fifth.
+
+**What is left.** Sites whose copies have names that sort differently even so, or who list an unshuffled, named stream in different orders, still number the files apart.
+The run would have to refuse a site that has a set's key and another likeness. `test_copies_with_unrelated_names_have_one_numbering` is expected to fail.
+
+**Test.** `shuffled_streams.py`, whose sites now differ in their folders and widths. It also undoes nested shuffles of joined streams. The fix costs nothing.

@@ -8,16 +8,14 @@
 
 **Fix.** A wait in which the version changed ends with a merge. `Take` tells a refused site that nothing is on its way, and Python raises the refusal.
 
-**Turned down.** Merging all through the wait is simpler. But a merge must first copy a clamp that followed the last step, and the same empty step could then seal it.
-A wait that ends with the data would so send what the loop wrote after its last step, such as a schedule-free optimizer's swap for evaluation.
-
 **What went wrong.** The first form merged only if the wait ended with a batch. Its tests passed, but the first case didn't: there the set ends, and the loop goes on to another.
+That form also judged the weights, to keep a clamp that followed the last step. An independent test swapped an average in across `remain`, and the job was stopped for its loads. The site now merges only if the weights equal its copy.
 
 **Undone for NumPy.** An independent test of this fix had a loop that computes on its own copy, as with JAX, and reads the arrays back after each `step`. Its next step wrote the old weights over the merge, which erased the other sites' confirmed work.
 That is worse than a refused update, whose samples come again. Until the merge, such a loop and one that works in place make the same calls and writes. Afterwards they differ only by the merge's size beside a step, and a small merge would be lost unnoticed.
 Hiding the merge until the next step would pass a stale step for fresh. A PyTorch optimizer steps the very tensors that the site merges into, so the fix stays there.
 
-**Limits.** There is no merge while the loop holds a batch of another set, since it may be between a forward and a backward pass. Nor is there one if another thread takes the batch. That update may still be stale, and its samples then come again.
+**Limits.** There is no merge while the loop holds a batch of another set, or has called the model with gradients on, since it may be between a forward and a backward pass. Nor is there one after such an edit, or if another thread takes the batch. That update may still be stale, and its samples then come again.
 
 **Tests.** `test_waits.py`, `test_torch_waits.py` and `test_all_ranks_have_the_runs_model_after_a_wait_for_samples`.
 

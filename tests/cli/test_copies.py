@@ -56,8 +56,12 @@ def test_a_spare_goes_on_from_its_copy_though_no_other_region_has_the_stripe(mak
 
 def test_a_spares_copies_give_the_model_that_the_lost_disks_had(make, tmp_path):
     cluster = make(2, 1, regions=["north"])
-    cluster.train()
-    cluster.advance("north", 6)
+    cluster.train(spares=False)
+    cluster.stop("north")
+    old_head = shutil.copytree(cluster.disk(0), tmp_path / "old")
+    for machine in 0, 2:
+        cluster.serve("north", machine)
+        cluster.advances()
     cluster.stop("oslo")
     output("drain", cluster.folder)
     output("export", cluster.folder, tmp_path / "live.safetensors", "--dtype=fp32")
@@ -74,6 +78,7 @@ def test_a_spares_copies_give_the_model_that_the_lost_disks_had(make, tmp_path):
 
     spare = cluster.disk(2)
     saves(spare)
+    saves(old_head, spare)
     saves(cluster.disk(0), spare / "copy-1")
     saves(cluster.disk(1), f"{spare}/copy-0/")
     saves(*((spare / f"copy-{n}").rename(tmp_path / f"other-run-{n}-00ab") for n in (1, 0)))

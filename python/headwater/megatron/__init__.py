@@ -26,10 +26,13 @@ from headwater.pytorch import TorchSite
 from headwater.pytorch.masters import Master
 from headwater.pytorch.schedules import Computed
 from headwater.pytorch.skips import follow_skips
+from headwater.pytorch.tensors import ROPE_TABLE
+from headwater.records import Place
 from headwater.settings import FilePath
 
 __all__ = ["Schedule", "join", "save_config"]
 
+PUBLISHED_ROPE = f"model.rotary_emb.{ROPE_TABLE}"
 # With any of these, a merge into the masters wouldn't reach the model whole.
 REFUSED_SETTINGS = (
     "use_precision_aware_optimizer",
@@ -69,6 +72,8 @@ def join(
     places = places_of(whole, vocabulary)
     with suppress(NoCounterpartError):
         places = publish(chunks[0], places)
+        ropes = [name for name, _ in whole.named_modules() if name.endswith("rotary_pos_emb")]
+        places |= {f"{name}.{ROPE_TABLE}": Place(name=PUBLISHED_ROPE) for name in ropes[:1]}
     masters = dict(each for part in parts for each in _masters_of(part))
     stepped = {each for part in parts for group in part.param_groups for each in group["params"]}
     options["masters"] = {

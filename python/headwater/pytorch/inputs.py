@@ -43,6 +43,11 @@ class Inputs:
         """For modules that copy all their attributes. They get None."""
         return type(None), ()
 
+    @property
+    def has_open_pass(self) -> bool:
+        """Whether the model has been called with gradients on since the last step."""
+        return bool(self._samples)
+
     def after_step(self, edits: Edits) -> None:
         samples, self._samples = self._samples, []
         if samples:

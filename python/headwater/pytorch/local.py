@@ -1,20 +1,30 @@
-"""Mends trained parameters that are this site's own. The run has no values to reset them to."""
+"""Mends tensors that are this site's own. The run has no values to reset them to."""
 
 import logging
 
 import torch
 
 from headwater.events import say
+from headwater.pytorch.optimizers import MOMENT_TYPES
 from headwater.pytorch.samples import plain
 from headwater.pytorch.tensors import Inventory, ModelTensor, Role, has_values
 
 
-class LocalParameters:
+class LocalTensors:
+    """A frozen parameter can't be spoiled, and may be most of the model. So it has no copy."""
+
     def __init__(self, inventory: Inventory) -> None:
-        local = inventory.having(Role.LOCAL)
-        self._trained = [each for each in local if each.master or each.found.requires_grad]
+        self._frozen = inventory.having(Role.LOCAL)
+        self._changing: list[ModelTensor] = []
         self._kept: dict[tuple[ModelTensor, int], torch.Tensor] = {}  # On the host.
-        self.keep()
+        self.follow()
+
+    def follow(self) -> None:
+        """Comes before each step, since the loop may have unfrozen some."""
+        if thawed := [each for each in self._frozen if _may_change(each)]:
+            self._frozen = [each for each in self._frozen if not _may_change(each)]
+            self._changing += thawed
+            self.keep()
 
     def keep(self) -> None:
         for key, values in self._values().items():
@@ -23,6 +33,8 @@ class LocalParameters:
 
     def mend(self) -> None:
         """After a refusal. A value that isn't finite would spoil the clean weights again."""
+        for each in self._changing:
+            each.make_writable()
         for (tensor, at), values in self._values().items():
             kept = self._kept.get((tensor, at))
             if kept is None or kept.shape != values.shape or (sound := values.isfinite()).all():
@@ -31,7 +43,7 @@ class LocalParameters:
             if at == 0:
                 say(
                     logging.WARNING,
-                    f"the local parameter {tensor.name!r} wasn't finite, so it has values from an "
+                    f"the local tensor {tensor.name!r} wasn't finite, so it has values from an "
                     "earlier step again",
                 )
 
@@ -39,9 +51,16 @@ class LocalParameters:
         """A master, and what the passes use of it."""
         return {
             (each, at): plain(values)
-            for each in self._trained
+            for each in self._changing
             for at, values in enumerate(
-                [each.found, each.copy, each.master and each.master.rounded]
+                [each.value, each.copy, each.master and each.master.rounded]
             )
             if torch.is_tensor(values) and has_values(values)
         }
+
+
+def _may_change(tensor: ModelTensor) -> bool:
+    value = tensor.value
+    is_usual = has_values(value) and value.layout == torch.strided and value.dtype in MOMENT_TYPES
+    is_trained = bool(tensor.master) or value.requires_grad
+    return is_usual and (is_trained or tensor.attribute in tensor.owner._buffers)

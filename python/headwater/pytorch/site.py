@@ -30,7 +30,7 @@ from headwater.pytorch.following import Following
 from headwater.pytorch.holdings import clear_padding, deal, fill_copies, spread
 from headwater.pytorch.inputs import Inputs
 from headwater.pytorch.lingering import Lingering
-from headwater.pytorch.local import LocalParameters
+from headwater.pytorch.local import LocalTensors
 from headwater.pytorch.masks import FixedMasks
 from headwater.pytorch.masters import GivenMasters
 from headwater.pytorch.memory import Memory
@@ -135,7 +135,7 @@ class TorchSite(Site):
             self._masters = Masters(self._edits)
             self._own_weights = OwnWeights(self._edits)
             self._fixed_masks = FixedMasks(inventory)
-            self._local = LocalParameters(inventory)
+            self._local = LocalTensors(inventory)
             self._unseen = UnseenSteps(self._edits)
             cleanup.callback(self._unseen.close)
             self._inputs = Inputs(inventory.model)
@@ -250,6 +250,7 @@ class TorchSite(Site):
             if self._edits.change and not is_late:  # Any other change is sent with this step.
                 self._unseen.check()
             self._zeros.before_step(left)
+            self._local.follow()
             self._masters.before_step()
             if not self._turns:
                 self._equal_matrices.look()
@@ -435,16 +436,15 @@ class TorchSite(Site):
             return
         is_in_step = any(each.is_in_step() for each in self._supplies.copy())
         with self._timed(), self._stopping_on_error():
-            if self._ranks.most(is_in_step or bool(self._turns)):
+            if self._ranks.most(is_in_step or self._inputs.has_open_pass or bool(self._turns)):
                 return
             self._finish_seal()
             may_merge = Plan(*self._native.plan()).merge and not self._has_open_work
-            if not self._ranks.most(not may_merge) and self._agree_on_weights():
-                lacked_edit = self._lacks_edit  # Only a step carries one.
-                self._zeros.hide_again(self._zeros.before_edit())
-                self._keep()  # The merge would overwrite a clamp that followed the last step.
+            # The merge would overwrite a clamp, or weights that the loop has swapped in.
+            may_merge = may_merge and not any(map(self._differs_from_copy, self._edits.parameters))
+            if not self._ranks.most(not may_merge):
+                _reshard(self._inventory.model)
                 self._carry_out_alone(Plan(merge=True, seal=False, refused_update=0))
-                self._phase, self._lacks_edit = Phase.OUTSIDE, lacked_edit
             self._make_empty_step(may_seal=False)
 
     def _recover_in_skip(self) -> None:
@@ -682,6 +682,13 @@ class TorchSite(Site):
             raise
 
 
+def _reshard(model: nn.Module) -> None:
+    """A forward pass may have left gathered copies in it."""
+    for module in model.modules():
+        if isinstance(module, FSDPModule):
+            module.reshard()
+
+
 def _is_audited(step: int) -> bool:
     return step.bit_count() == 1 or step % 256 == 0
 
@@ -754,9 +761,7 @@ def join(
     given = [optimizer] if not isinstance(optimizer, list | tuple) else list(optimizer)
     if not given:
         raise HeadwaterError("an empty list of optimizers holds none of this model's parameters")
-    for module in model.modules():
-        if isinstance(module, FSDPModule):  # A forward pass may have left gathered copies in it.
-            module.reshard()
+    _reshard(model)
     zero = Zero(model, [each for each in given if each is not None])
     places = {**untied_places(model), **(places or {})}
     masters = {**zero.masters, **(masters or {})}

@@ -1,6 +1,7 @@
 """The files of a stream of the package `datasets`, numbered alike at every site."""
 
 import os
+import re
 from collections.abc import Iterator
 from copy import deepcopy
 from itertools import groupby, islice
@@ -37,7 +38,7 @@ class StreamFiles:
         self.order = [*range(self.count)]
         if "BufferShuffled" in kinds:
             self.order = _as_listed([*enumerate(_shuffles_in(stream._ex_iterable))])
-        elif kinds & SHUFFLES:  # With no buffer, the stream hasn't kept its generator.
+        if kinds & SHUFFLES:  # A folder lists its files in any order.
             self.order.sort(key=[*_names_in(stream._ex_iterable)].__getitem__)
 
     def file(self, index: int) -> Any:
@@ -139,12 +140,12 @@ def _names_in(part: Any) -> Iterator[list[list[str]]]:
 
 
 def _name_of(source: Any, depth: int = 3) -> list[str]:
-    """A path counts from its end, since sites may keep their files in different folders.
+    """A path counts by its last part, with numbers of one width, since sites may differ in both.
 
     An object may refer to its parent, and so to all files. `depth` keeps those out.
     """
-    if isinstance(source, str | os.PathLike):
-        return os.fspath(source).split("/")[::-1]
+    if isinstance(source, str | os.PathLike | int):
+        return [re.sub("[0-9]+", lambda found: found[0].zfill(20), os.path.basename(str(source)))]
     if isinstance(source, list | tuple):
         return [word for each in source if depth for word in _name_of(each, depth - 1)]
     if isinstance(held := getattr(source, "__dict__", source), dict):

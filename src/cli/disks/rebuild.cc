@@ -224,8 +224,7 @@ Rebuilt Rebuild(const std::vector<const StoppedDisk*>& disks, bool with_model) {
 Result<std::vector<FoundStore>> InspectHub(const std::vector<std::string>& folders,
                                            bool with_copies) {
   std::vector<FoundStore> stores;
-  Copies named;
-  Copies of_spares;
+  Copies copies;
   for (const std::string& folder : folders) {
     if (const std::optional<StripeId> stripe = StripeOfCopy(folder);
         stripe && !Exists(Path(folder) / kAcceptorFile)) {
@@ -234,13 +233,13 @@ Result<std::vector<FoundStore>> InspectHub(const std::vector<std::string>& folde
             ErrorCode::kInvalid,
             folder + " is a copy of a stripe, which only `headwater verify --export` reads"};
       }
-      named.emplace(*stripe, folder);
+      copies.emplace(*stripe, folder);
       continue;
     }
     auto found = InspectMachine(folder);
     for (StripeId stripe = 0; with_copies && found.ok() && found->empty() && stripe < kMaxStripes;
          ++stripe) {
-      if (Exists(CopyIn(folder, stripe))) of_spares.emplace(stripe, CopyIn(folder, stripe));
+      if (Exists(CopyIn(folder, stripe))) copies.emplace(stripe, CopyIn(folder, stripe));
     }
     if (!found.ok() && found.error().code == ErrorCode::kNotFound) {
       if (folders.size() == 1) return found.error();
@@ -250,9 +249,7 @@ Result<std::vector<FoundStore>> InspectHub(const std::vector<std::string>& folde
     HW_TRY(found);
     std::ranges::move(*found, std::back_inserter(stores));
   }
-  for (const FoundStore& store : stores) of_spares.erase(store.disk.owner.stripe);
-  named.merge(of_spares);
-  HW_TRY(AddCopies(named, stores));
+  HW_TRY(AddCopies(copies, stores));
   if (stores.empty()) return Error{ErrorCode::kNotFound, "no disk that was named holds a stripe"};
   const DiskOwner& first = stores.front().disk.owner;
   for (const FoundStore& store : stores) {

@@ -14,8 +14,7 @@
 namespace headwater {
 
 // The stores on one hub's machines; at least one. With several folders, one that holds nothing is a
-// spare's or a wiped one. `with_copies` also takes the copies that are named, and a spare's copies
-// of the stripes that no store has.
+// spare's or a wiped one. `with_copies` also takes the copies that are named, and a spare's.
 Result<std::vector<FoundStore>> InspectHub(const std::vector<std::string>& folders,
                                            bool with_copies = false);
 

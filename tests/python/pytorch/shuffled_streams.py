@@ -25,12 +25,18 @@ class Noting(torch.nn.Linear):
         return {"loss": self.weight.mean()}
 
 
-def stream_in(folder):
-    (OUT / folder).mkdir(parents=True, exist_ok=True)
-    paths = [OUT / folder / f"{hash((folder, file))}.json" for file in range(FILES)]
+def stream_in(folder, listed=list):
+    """Each copy has other names for its two folders, and other widths for its numbers."""
+    paths = [
+        OUT / f"{hash((folder, file % 2))}/{file // 2:0{ord(folder) - 96}}.json"
+        for file in range(FILES)
+    ]
     for file, path in enumerate(paths):
+        path.parent.mkdir(parents=True, exist_ok=True)
         path.write_text("\n".join(json.dumps({"row": ROWS * file + row}) for row in range(ROWS)))
-    return datasets.IterableDataset.from_json([*map(str, paths)], cache_dir=str(OUT / "cache"))
+    return datasets.IterableDataset.from_json(
+        [*map(str, listed(paths))], cache_dir=str(OUT / "cache")
+    )
 
 
 def train(stream, steps, data=None):
@@ -52,12 +58,13 @@ for function, drops in (dict, True), (lambda x: {"row": x["row"][: len(x["row"])
     mapped = stream_in("a").map(function, batched=True, batch_size=4, drop_last_batch=drops)
     assert sorted(train(mapped, FILES)) == ALL, drops
 
-first, second = stream_in("a"), stream_in("b").map(lambda x: {"row": x["row"] + len(ALL)})
+first = stream_in("a", lambda paths: paths[FILES // 2 :])
+second = stream_in("a", lambda paths: paths[: FILES // 2])
 for parts in [first, second.shuffle()], [first.shuffle().shuffle(), second.shuffle()]:
     for joined in (whole := datasets.concatenate_datasets(parts)), whole.shuffle():
         found = StreamFiles(joined)
-        numbers = [next(iter(found.file(index)))["row"] // ROWS for index in found.order[::7]]
-        assert numbers == [*range(0, 2 * FILES, 7)]
+        numbers = [next(iter(found.file(index)))["row"] // ROWS for index in found.order]
+        assert numbers == [*range(FILES)]
 
 # A source may be any object.
 parent = SimpleNamespace()

@@ -528,6 +528,21 @@ def test_a_reset_leaves_no_nan_in_a_local_parameter(plain_run):
     assert (loop.model["own"] > first_weights() + 3 * RATE).all()
 
 
+def test_a_reset_mends_a_local_buffer_and_a_parameter_that_was_just_unfrozen(plain_run):
+    model = make_model("w", "own")
+    model.register_buffer("mean", torch.ones(4))
+    model["own"].requires_grad_(False)
+    loop = Climber(plain_run, model, local=["own", "mean"])
+    loop.climb(5)
+    for each in model.requires_grad_().parameters():
+        each.grad = torch.full_like(each, torch.nan)
+    model.mean.fill_(torch.nan)
+    loop.optimizer.step()
+    step_until(lambda: model["w"].isfinite().all(), lambda: loop.climb(1))
+    assert model["own"].isfinite().all()
+    assert model.mean.isfinite().all()
+
+
 def test_a_sparse_momentum_is_mended_after_a_refusal(run):
     table = nn.Embedding(10, 4, sparse=True)
     optimizer = optim.SGD(table.parameters(), RATE, momentum=0.9)
