@@ -56,7 +56,13 @@ class Edits:
         self._loads = 0
         self.is_loading = False  # From a load's hook to the next look.
         self._sums: list[int] = []  # From before a load. Until the first step, from the join.
-        on_load = Hook(lambda module, *_: self._note_load(module is model))
+
+        def note(module: nn.Module, state: dict[str, object], prefix: str, *_: object) -> None:
+            buffers = {prefix + name for name, _ in module.named_buffers(remove_duplicate=False)}
+            if state.keys() - buffers:  # SAM may load buffers while the weights are away.
+                self._note_load(module is model)
+
+        on_load = Hook(note)
         self._hooks = [
             each.register_load_state_dict_pre_hook(on_load)  # type: ignore[no-untyped-call]
             for each in model.modules()

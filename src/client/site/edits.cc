@@ -210,11 +210,9 @@ Edits::Step Edits::Judge(const Sample& now, std::span<const Difference> found) {
     const Tensor& tensor = tensors_[index];
     // Only a load of trained tensors is one of a checkpoint. A target network's is an edit.
     if (before_load_ && IsTrained(tensor)) {
-      const double moved = Distance(tensor.places.Of(now), tensor.places.Of(*before_load_));
-      // SAM may load buffers while the weights are away, and then take those back.
-      const double rounding = found[index].rounding + kRounding * FiniteOrZero(moved);
+      const bool shows = Distance(tensor.places.Of(now), tensor.places.Of(*before_load_)) > 0;
       const bool hides = found[index].size == 0 && std::ranges::binary_search(loaded_, index);
-      if (moved > 0 ? found[index].size > rounding : hides) {
+      if (shows ? found[index].size > 0 : hides) {
         loaded.change = Change::kAnnounced;
         loaded.undone[index] = std::max(found[index].size, std::numeric_limits<double>::min());
       }

@@ -705,13 +705,15 @@ def test_a_restart_without_state_may_load_right_after_the_runs_first_version(run
 
 
 @pytest.mark.parametrize("in_closure", [False, True])
-def test_buffers_may_be_loaded_while_sam_has_moved_the_weights_away(run, in_closure):
-    model = nn.Sequential(nn.Linear(16, 32), nn.BatchNorm1d(32), nn.Linear(32, 4))
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)
+def test_buffers_may_be_loaded_while_sam_has_moved_the_weights_away(run, in_closure, dtype):
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Linear(16, 32), nn.BatchNorm1d(32), nn.Linear(32, 4)).to(dtype)
     loop = Climber(run, model)
 
     def passes():
         loop.optimizer.zero_grad()
-        model(torch.randn(32, 16)).square().mean().backward()
+        model(torch.randn(32, 16, dtype=dtype)).square().mean().backward()
         ways = [(each.data, torch.randn_like(each) / 100) for each in model.parameters()]
         for weights, way in ways:
             weights += way
@@ -719,6 +721,8 @@ def test_buffers_may_be_loaded_while_sam_has_moved_the_weights_away(run, in_clos
         for weights, way in ways:
             weights -= way
 
-    for _ in range(20):
-        loop.optimizer.step(passes if in_closure else passes())
+    rounding = known_bug("no step has shown yet what size is usual", headwater.HeadwaterError)
+    with rounding if dtype == torch.bfloat16 and not in_closure else nullcontext():
+        for _ in range(20):
+            loop.optimizer.step(passes if in_closure else passes())
     assert loop.site._steps == 20
