@@ -361,6 +361,16 @@ The lossy audit still sees only each delta's last round, and no test requires a 
 `WorkAgesSoonerWhereDeltasAreJudgedLate` required [the discount of fresh work](bugs/fresh-work-is-discounted.md). The same discount is now required behind three unjudged deltas, and none after a late verdict.
 Four other `OpenDeltaTest`s counted on one version of lag with no delta in flight. Their work is now one version older, and their shares are unchanged.
 
+## The closing's carry
+
+| Check | Before | Now |
+|---|---|---|
+| The simulator's closing version | Its carry had to be the look-ahead | It may be [less](bugs/closing-amplifies-last-noise.md), and the version must hold every earlier step at least once |
+| The look-ahead of a user's momentum, in four tests of `OuterRuleTest` and `UpdateRuleTest` | They required [the short look, and a closing that keeps M](bugs/users-momentum-keeps-last-steps.md) | They require the new look. The old results are still required of a rule from 0.3.0 |
+| `ARuleThatStaysIsNoChange*` | A closing rule also stood in as a wanted one, which it never is | It is only a last one |
+| `test_a_new_rule_pays_out_what_a_users_momentum_holds` | It stopped the hub, whose closing now empties M | It kills the hub |
+| `test_a_backup_waits_until_a_damaged_entry_is_mended` | Its drain now lists the kept versions, which left a sound copy of the chapter in memory | The run keeps no versions |
+
 ## A second reading after 0.3.0
 
 A second reader found these checks weaker than at f12d6084, or unsure. The repairs have had no second reading.

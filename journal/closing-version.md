@@ -92,3 +92,45 @@ In the bold rows the export is clearly worse than both the old one and the sites
 | Keep M through a closing, and let the next version's carry go back to the running mean | With a drain every 304 steps, `transformer` ends at 1.819 in place of 1.822, and `window` at 1.773 in place of 1.766. Undrained, they end at 1.819 and 1.764. Later versions would also hold less of the confirmed work than the closing did |
 
 So a drain costs about 0.0005, and M is simply cleared.
+
+## Closing short of the prediction
+
+The prediction has the last steps `lead` times, noise and all. We tried three other ends on the same runs, in virtual time with one seed.
+
+- **Sites' mean** is the mean of the regions' models when their sites leave.
+- **Gaps** is that mean at the closing, which rests could carry as each region's gap to the prediction.
+- **Once** has the least carry that leaves every step in G at least once.
+
+| Job | 0.3.0 | Sites | Prediction | Sites' mean | Gaps | Once | Chosen |
+|---|---|---|---|---|---|---|---|
+| `fine-tuning`, two sites, 300 steps, constant rate | 2.317 | 2.388 | 2.399 | 2.351 | 2.369 | 2.353 | 2.360 |
+| `window`, constant rate | 1.905 | 2.002 | 1.968 | 1.959 | 1.970 | 1.934 | 1.936 |
+| `curves`, constant rate | 4.3e-5 | 5.4e-4 | 3.7e-4 | 1.4e-4 | 2.0e-4 | 2.2e-4 | 2.3e-4 |
+| The same, 24 steps a version | 7.9e-5 | 4.39e-4 | 7.2e-4 | 9.5e-5 | | 4.2e-4 | 4.36e-4 |
+| `curves`, decayed, 200 steps a version | 4.3e-4 | 6.5e-5 | 3.5e-4 | 6.5e-5 | | 2.1e-4 | 1.6e-4 |
+| `bowl`, decayed, 200 steps a version | 0.086 | 0.0022 | 0.24 | 0.0022 | 0.25 | 0.065 | 0.069 |
+| **`curves`, decayed, 24 steps a version, 3 times the rate** | 2.0e-5 | 1.8e-5 | 2.9e-5 | 1.8e-5 | 2.4e-5 | 2.3e-5 | 2.7e-5 |
+| `transformer`, decayed | 1.822 | 1.815 | 1.815 | 1.815 | 1.815 | 1.816 | 1.815 |
+| `transformer`, two sites, 50 steps, decayed | 2.849 | 2.922 | 2.857 | 2.908 | 2.879 | 2.907 | 2.889 |
+| `own-words`, decayed | 0.0624 | 0.0688 | 0.0662 | 0.0686 | 0.0671 | 0.0700 | 0.0670 |
+| **The same at 3 times the rate** | 4.00e-4 | 4.20e-4 | 4.17e-4 | 4.19e-4 | 4.18e-4 | 4.33e-4 | 4.23e-4 |
+| `rare-words`, decayed | 0.3033 | 0.3097 | 0.3089 | 0.3096 | 0.3092 | 0.3118 | 0.3095 |
+
+The sites' mean is never worse than the sites, but it holds only 0.85 of some confirmed steps. The gaps hold 0.91 of some steps of one region, and gain nothing in the bowl, since the last versions have pulled the regions away by then.
+Both would also put values into a version that no ledger accounts for.
+
+"Once" needs only another carry. It loses where the last work was progress, or where sites have come to rest on the prediction. So the chosen closing keeps a part of the lead:
+the cosine between deltas and M, or the share that the deltas have shrunk by, whichever is more. Of about 50 trials, only the two bold ones end worse than both 0.3.0 and their sites.
+Runs of 50 steps lose up to 1.1% against the prediction.
+
+The leader finds the least carry from the ledger's rules, since a version of one region has no lead to give back. A last straggler's version would undo the whole gain, so it keeps the constants before it, once no site trains.
+
+A drain in mid-run now drops more of M, and costs about twice as much. These runs have 800 steps.
+
+| Job | No drain | Five drains, closing on the prediction | Five drains, now |
+|---|---|---|---|
+| `window`, decayed | 1.908 | 1.914 | 1.921 |
+| `transformer`, decayed | 1.815 | 1.818 | 1.823 |
+| `window`, constant rate | 1.936 | 1.963 | 1.937 |
+
+At a constant rate, `transformer` went from 1.855 to 1.831. The stand-in, with 300K values, 16 sites and 1,200 steps, went from 1.899 to 1.860, and with a decay from 1.846 to 1.826.

@@ -29,6 +29,6 @@ at a constant rate, whose loss rose from 1.98 to 2.11.
 
 **Since then,** every run closes on the prediction, and [a carry](constants-revalue-work.md) keeps that still. The bowl got better at 150 and 180 steps a version, and about 3 times worse from 200 on. There the last change of the constants had happened to take back some overshoot.
 
-Closing on the regions' own models is still not built. They hold the last deltas only at `own_share`, so the export would lack confirmed steps again.
+[Closing short of the prediction](../closing-version.md#closing-short-of-the-prediction) took that back. Closing on the regions' own models was tried there too. They hold the last deltas only in part, so the export would lack confirmed steps again.
 
 **Tests.** `Limits.AFewLongVersionsOnIdleLinksReachTheBottomOfABowl`. `Limits.KnownBugLongVersionsReachTheBottomOfABowl` is expected to fail.

@@ -155,9 +155,10 @@ void UpdateRule::Seal(double now, bool closing) {
     DropRests(versions_ / every % regions_.size());
   }
   const proto::OuterRule wanted = OuterRuleFor(settings_.hub, shares, steps, run_, settings_.outer);
-  flight.rule = closing ? ClosingRule(last_rule_) : RuleAfter(settings_.hub, last_rule_, wanted);
+  flight.rule = closing ? ClosingRule(last_rule_, earlier_rules_, run_.drift)
+                        : RuleAfter(settings_.hub, last_rule_, wanted);
   SetArithmetic(++versions_, last_rule_, flight.rule);
-  last_rule_ = flight.rule;
+  earlier_rules_.insert(earlier_rules_.begin(), std::exchange(last_rule_, flight.rule));
   const RunSoFar& before = flights_.empty() ? run_ : flights_.back().run;
   flight.run = {before.steps + steps,
                 FollowDrift(before.drift,

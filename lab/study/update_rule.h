@@ -81,6 +81,7 @@ class UpdateRule {
   double next_seal_;
   double acknowledged_at_ = 0;
   proto::OuterRule last_rule_;
+  std::vector<proto::OuterRule> earlier_rules_;
   std::uint64_t versions_ = 0;
   std::uint64_t runs_sent_ = 0;
   RunSoFar run_;

@@ -59,8 +59,11 @@ Status AdvanceHistory(LedgerTip& next, const proto::Manifest& manifest) {
       return Refusal(manifest, "restores something other than a kept version");
     }
     // A restore that is repeated changes no weight, so what undid the first undoes both.
+    // If a closing version came between them, the manifest lists that undo again.
     const bool is_repeat =
-        next.restored_at + 1 == next.versions && next.restored_from == manifest.restore().from();
+        next.restored_from == manifest.restore().from() &&
+        (next.restored_at + 1 == next.versions ||
+         std::ranges::count(manifest.kept(), next.undo.value(), &proto::Kept::version) > 0);
     if (!is_repeat) next.undo = next.Replaced();
     next.restored_at = manifest.version();
     next.restored_from = manifest.restore().from();

@@ -167,7 +167,9 @@ def test_repeated_backups_save_a_bar_and_a_setting_that_came_with_no_version(run
 @pytest.fixture
 def damaged(tmp_path):
     """North has a damaged entry, and the hubs that could mend it are down."""
-    with ShapedRun(tmp_path / "run", 'beat = "fastest"\nround_steps = 1', regions=REGIONS) as run:
+    # A drain lists the kept versions, and the hub would then have a sound copy of their chapter.
+    settings = 'beat = "fastest"\nround_steps = 1\nhistory = 0'
+    with ShapedRun(tmp_path / "run", settings, regions=REGIONS) as run:
         site = run.join(ArraySite, {"w": (weights := np.zeros(2048, np.float32))})
         chapter = run.folder / "data/north/chapters/000000.hw"
         while site.version.number < 1200:  # The hub has the last 1,024 entries in memory.

@@ -123,7 +123,9 @@ TEST(OuterRuleTest, OnceTheSitesStandStillSoDoesThePrediction) {
 }
 
 TEST(OuterRuleTest, ClosesOnThePredictionHoweverLongTheRunIs) {
-  for (const ClusterConfig& config : {ClusterConfig{}, {.outer_momentum = 0.9F}}) {
+  for (const ClusterConfig& config : {ClusterConfig{},
+                                      {.outer_rate = 0.1F, .outer_momentum = 0.9F},
+                                      {.outer_rate = 0.7F, .outer_momentum = 0.9F}}) {
     for (const double steps : {100.0, 600.0, kOld}) {
       const proto::OuterRule last = OuterRuleFor(config, EqualShares(8), 8, Aligned(steps));
       const proto::OuterRule rule = ClosingRule(last);
@@ -213,11 +215,12 @@ TEST(OuterRuleTest, ARuleThatStaysIsNoChangeWhateverItsVersionsHold) {
       for (const std::size_t regions : {1, 3, 8}) {
         for (const RunSoFar& run : {Aligned(0), Aligned(kOld), RunSoFar{kOld, DriftAt(0)}}) {
           rules.push_back(OuterRuleFor(config, EqualShares(regions), steps, run));
-          rules.push_back(ClosingRule(rules.back()));
         }
       }
     }
-    for (const proto::OuterRule& last : rules) {
+    std::vector<proto::OuterRule> lasts = rules;
+    for (const proto::OuterRule& rule : rules) lasts.push_back(ClosingRule(rule));
+    for (const proto::OuterRule& last : lasts) {
       for (const proto::OuterRule& wanted : rules) {
         ASSERT_TRUE(IsAsWanted(config, last, RuleAfter(config, last, wanted), wanted));
       }
@@ -225,10 +228,14 @@ TEST(OuterRuleTest, ARuleThatStaysIsNoChangeWhateverItsVersionsHold) {
   }
 }
 
-TEST(OuterRuleTest, ClosingKeepsTheMomentumThatIsStillBeingPaidOut) {
-  const proto::OuterRule last =
-      OuterRuleFor({.outer_rate = 0.1F, .outer_momentum = 0.9F}, EqualShares(8), 2, Aligned(kOld));
-  EXPECT_EQ(ClosingRule(last).momentum(), last.momentum());
+TEST(OuterRuleTest, MomentumThatSitesHaveNotSeenIsNeitherShownNorClosedOnAtOnce) {
+  const ClusterConfig config{.outer_rate = 0.1F, .outer_momentum = 0.9F};
+  const proto::OuterRule wanted = OuterRuleFor(config, EqualShares(8), 2, Aligned(kOld));
+  proto::OuterRule of_last_release = wanted;
+  of_last_release.set_look_ahead(0.081F);
+  const proto::OuterRule next = RuleAfter(config, of_last_release, wanted);
+  EXPECT_NEAR(next.look_ahead(), 0.081, 1e-6);
+  EXPECT_EQ(ClosingRule(next).momentum(), wanted.momentum());
 }
 
 TEST(OuterRuleTest, KeepsTheConstantsThatTheUserChose) {
@@ -236,7 +243,7 @@ TEST(OuterRuleTest, KeepsTheConstantsThatTheUserChose) {
       OuterRuleFor({.outer_rate = 0.5F, .outer_momentum = 0.5F}, EqualShares(8), 8, Aligned(0));
   EXPECT_EQ(both.rate(), 0.5F);
   EXPECT_EQ(both.momentum(), 0.5F);
-  EXPECT_EQ(both.look_ahead(), 0.125F);
+  EXPECT_EQ(both.look_ahead(), 0.25F);
   EXPECT_EQ(both.hold(), 0);
   EXPECT_NEAR(Gain(OuterRuleFor({.outer_momentum = 0.99F}, EqualShares(8), 27, Aligned(kOld))), 2,
               1e-3);

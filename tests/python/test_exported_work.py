@@ -57,6 +57,45 @@ def test_one_region_exports_the_sum_of_its_steps_at_any_pace(tmp_path, seed):
         assert 0 < run.exported(f"--version={mean}")["marks"][-1] < 0.9 * made[-1]
 
 
+def train_and_drain(run, weights):
+    """Returns the running mean's number."""
+    site = run.join(ArraySite, {"w": weights})
+    for _ in range(10):
+        weights += 0.1
+        site.step(1)
+    site.leave(PATIENCE_S)
+    [mean] = re.findall(r"Version (\d+) is the running mean", output("drain", run.folder))
+    return int(mean)
+
+
+def test_an_export_under_a_users_momentum_holds_its_last_steps(tmp_path):
+    with lossless_run(tmp_path / "run", ["north"], "outer_momentum = 0.9") as run:
+        train_and_drain(run, np.zeros(8, np.float32))
+        assert run.exported()["w"] == pytest.approx(1, rel=1e-4)
+
+
+def test_each_drain_keeps_its_running_mean(tmp_path):
+    with lossless_run(tmp_path / "run", ["north"]) as run:
+        means = set()
+        for _ in range(3):
+            means.add(train_and_drain(run, np.zeros(8, np.float32)))
+            [history] = objects("history", run.folder)
+            assert means <= {each["version"] for each in history["kept"] if each["stored"]}
+            output("resume", run.folder)
+
+
+def test_a_drain_closes_a_restored_version_and_a_repeated_restore_keeps_its_undo(tmp_path):
+    with lossless_run(tmp_path / "run", ["north"]) as run:
+        mean = train_and_drain(run, np.zeros(8, np.float32))
+        closed, restored = run.exported()["w"], run.exported(f"--version={mean}")["w"]
+        undo = f"To undo that, restore version {mean + 1}."
+        assert undo in output("restore", run.folder, mean)
+        assert run.exported()["w"].tolist() == restored.tolist()
+        output("drain", run.folder)
+        assert run.exported()["w"] == pytest.approx(closed, rel=1e-5)
+        assert undo in output("restore", run.folder, mean)
+
+
 class Decayer:
     """Only its decay changes the tensor `idle`."""
 

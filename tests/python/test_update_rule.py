@@ -109,8 +109,9 @@ def test_a_new_rule_pays_out_what_a_users_momentum_holds(tmp_path, rule, has_mom
         site = run.join(ArraySite, {"w": weights})
         weights += 1
         site.step(1)
-        site.leave(PATIENCE_S)
-        run.stop()
+        step_until(lambda: site.progress.tokens, lambda: site.step(1))
+        run.crash()  # A closing version would leave nothing to pay out.
+        site.close()
         file = run.folder / "cluster.toml"
         file.write_text(file.read_text().replace(slow, rule))
         run.start()

@@ -60,7 +60,9 @@ void CheckCarry(const proto::OuterRule& rule, const proto::OuterRule& last) {
     return World::Require(rule.carry() == last.look_ahead() - rule.look_ahead(),
                           "a change of the rule's constants moves the prediction");
   }
-  World::Require(rule.carry() == last.look_ahead() && rule.momentum() == 0 && rule.rate() <= 1,
+  const bool stops_short = rule.closing() && rule.carry() < last.look_ahead();
+  World::Require((rule.carry() == last.look_ahead() || stops_short) && rule.momentum() == 0 &&
+                     rule.rate() <= 1,
                  "the end of a run or an outage adds more than regions had trained from");
 }
 
@@ -181,6 +183,7 @@ void ModelChecker::FollowLedger() {
     } else if (manifest.has_restore()) {
       weights_.push_back(weights_.at(manifest.restore().from()));
       momentum_ = momenta_.at(manifest.restore().from());
+      unpaid_ = unpaid_at_.at(manifest.restore().from());
       restored_at_ = manifest.version();
       if (digests_.contains(manifest.restore().from()))
         digests_[restored_at_] = digests_[manifest.restore().from()];
@@ -188,6 +191,7 @@ void ModelChecker::FollowLedger() {
       Apply(step, manifest.rule());
     }
     if (manifest.has_payload()) last_rule_ = manifest.rule();
+    unpaid_at_.resize(weights_.size(), unpaid_);
     momenta_.resize(weights_.size(), momentum_);
   }
 }
@@ -233,8 +237,20 @@ std::vector<double> ModelChecker::TakeStep(const proto::Manifest& manifest) {
   return step;
 }
 
+void ModelChecker::FollowSteps(const proto::OuterRule& rule) {
+  for (auto& [in_weights, in_momentum] : unpaid_) {
+    in_weights += (rule.carry() + rule.rate() * std::pow(rule.momentum(), 2)) * in_momentum;
+    in_momentum *= rule.momentum();
+    World::Require(!rule.closing() || in_weights > 1 - kTolerance,
+                   "a closing version holds less than all of an earlier step");
+  }
+  unpaid_.push_back({rule.rate() * (1.0 + rule.momentum()), 1});
+  if (rule.momentum() == 0) unpaid_.clear();
+}
+
 void ModelChecker::Apply(const std::vector<double>& step, const proto::OuterRule& rule) {
   CheckCarry(rule, last_rule_);
+  FollowSteps(rule);
   std::vector<double> weights = weights_.back();
   for (std::size_t index = 0; index < step.size(); ++index) {
     if (index >= chosen_.layout()->parameter_values()) {

@@ -37,6 +37,13 @@ class ModelChecker {
     std::vector<float> values;
   };
 
+  // How many times G and M hold a version's step.
+  struct Unpaid {
+    double in_weights = 0;
+    double in_momentum = 0;
+  };
+
+  void FollowSteps(const proto::OuterRule& rule);
   // For a buffer it has the new value, or NaN if no delta wrote one.
   std::vector<double> TakeStep(const proto::Manifest& manifest);
   void Apply(const std::vector<double>& step, const proto::OuterRule& rule);
@@ -50,6 +57,8 @@ class ModelChecker {
   std::vector<std::vector<double>> weights_;  // Of each version, if nothing is rounded.
   std::vector<double> momentum_;
   std::vector<std::vector<double>> momenta_;  // Of each version.
+  std::vector<Unpaid> unpaid_;
+  std::vector<std::vector<Unpaid>> unpaid_at_;  // Each version.
   std::uint64_t restored_at_ = 0;
   Outage outage_;  // The last.
   proto::OuterRule last_rule_;

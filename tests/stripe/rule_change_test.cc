@@ -8,6 +8,7 @@
 
 #include "global/leader/update_rule.h"
 #include "global/stripe/global_model.h"
+#include "main/known_bug.h"
 
 namespace headwater {
 namespace {
@@ -28,7 +29,13 @@ class Walk {
     deltas[0].set_length(100);
     Apply(RuleAfter(config, last_, OutageRule(last_, deltas)), 5);
   }
-  void Close() { Apply(ClosingRule(last_), 1); }
+  // The leader can read only the `known` newest rules.
+  void Close(std::size_t known = SIZE_MAX) {
+    Apply(ClosingRule(last_, std::span(earlier_).first(std::min(known, earlier_.size()))), 1);
+  }
+  void WorkLast(const RunSoFar& run, float step) {
+    Apply(RuleAfter({}, last_, RuleOfLastWork(last_, OuterRuleFor({}, kOneRegion, 1, run))), step);
+  }
   // Under the default rule.
   void Work(std::span<const float> shares, double steps, const RunSoFar& run, float step) {
     Apply(RuleAfter({}, last_, OuterRuleFor({}, shares, steps, run)), step);
@@ -46,12 +53,14 @@ class Walk {
     SetArithmetic(++version_, last_, rule);
     ApplyStep(std::vector(kBlockValues, step), rule, momentum_, weights_);
     applied_ += step;
+    earlier_.insert(earlier_.begin(), last_);
     last_ = rule;
   }
 
   std::vector<float> weights_ = std::vector<float>(kBlockValues);
   std::vector<float> momentum_ = weights_;
   proto::OuterRule last_;
+  std::vector<proto::OuterRule> earlier_;
   std::uint64_t version_ = 0;
   double applied_ = 0;
 };
@@ -122,10 +131,57 @@ TEST(RuleChange, AClosingVersionHoldsEachStepOfOneRegionOnceAndOfSeveralAtLeastO
       if (dice() % 40 == 0) walk.EndOutage({});
       if (dice() % 40 == 0) walk.Close();
     }
-    walk.Close();
+    if (dice() % 2 == 0) walk.WorkLast(run, 0);
+    walk.Close(dice() % 80);
     ASSERT_GT(walk.surplus(), -1e-3) << seed;
     ASSERT_LT(walk.surplus(), most_regions == 1 ? 1e-3 : 4) << seed;
   }
+}
+
+TEST(RuleChange, AClosingVersionHoldsNoisyLastStepsJustOnceThoughOneRegionEndsLater) {
+  const RunSoFar run{1000};
+  for (const bool straggler : {false, true}) {
+    Walk walk;
+    for (int left = 50; left >= 0; --left)
+      walk.Work(std::vector(4, 0.25F), kSteps, run, left == 0 ? 1 : 0);
+    if (straggler) walk.WorkLast(run, 0);
+    walk.Close();
+    EXPECT_GT(walk.surplus(), -1e-4);
+    EXPECT_LT(walk.surplus(), straggler ? 0.05 : 1e-4);
+  }
+}
+
+TEST(RuleChange, AClosingVersionTakesNothingOfAStepThatHadNoLead) {
+  const RunSoFar run{1000};
+  for (std::size_t since = 0; since < 20; ++since) {
+    for (const std::size_t known : {0, 1, 3, 100}) {
+      Walk walk;
+      walk.Work(kOneRegion, kSteps, run, 1);
+      for (std::size_t made = 0; made < since; ++made)
+        walk.Work(std::vector(4, 0.25F), kSteps, run, 0);
+      walk.Close(known);
+      EXPECT_GT(walk.surplus(), -1e-4) << since << " " << known;
+    }
+  }
+}
+
+double SurplusAtTheClosing(const ClusterConfig& config) {
+  Walk walk;
+  walk.Work(config, 30, 1);
+  walk.Close();
+  return walk.surplus();
+}
+
+TEST(RuleChange, AClosingVersionHoldsEachStepOnceUnderAUsersMomentum) {
+  for (const ClusterConfig& config : Rules()) {
+    if (!config.outer_momentum) continue;
+    EXPECT_NEAR(SurplusAtTheClosing(config), 0, 1e-3) << *config.outer_momentum;
+  }
+}
+
+TEST(RuleChange, KnownBugAClosingVersionHoldsEachStepOnceUnderARateAlone) {
+  const double surplus = SurplusAtTheClosing(Rules()[1]);
+  KnownBug([&] { EXPECT_NEAR(surplus, 0, 1e-3); });
 }
 
 TEST(RuleChange, APayOutToARateAloneKeepsItsGainWhateverItsVersionsHold) {

@@ -27,11 +27,11 @@ TEST(UpdateRuleTest, FollowsTheRuleWithADeltaInFlight) {
   EXPECT_EQ(rule.acknowledged()[0], 0);
   EXPECT_EQ(rule.regional(1)[0], 20);
 
-  // The first step is 8, so G = 0.5 (8 + 0.5 * 8), and the look-ahead is 0.125 * 8.
+  // The first step is 8, so G = 0.5 (8 + 0.5 * 8), and the look-ahead is 0.25 * 8.
   round(2, 12, 0);
   EXPECT_EQ(rule.acknowledged()[0], 6);
-  EXPECT_EQ(rule.regional(0)[0], 6 + 1 + 0.25 * 12);
-  EXPECT_EQ(rule.regional(1)[0], 6 + 1);
+  EXPECT_EQ(rule.regional(0)[0], 6 + 2 + 0.25 * 12);
+  EXPECT_EQ(rule.regional(1)[0], 6 + 2);
 }
 
 TEST(UpdateRuleTest, RegionsSeeShardsBeforeTheirVersionIsAcknowledged) {

@@ -190,18 +190,38 @@ void PrintLackingWork(const Targets& targets) {
   }
 }
 
-// Hubs always have the version before the newest.
-void PrintRunningMean(const Targets& targets) {
-  std::vector<LedgerEntry> entries =
-      LastEntries(*std::ranges::find_if(targets, &Target::answered)->channel, kEntriesSinceVersion);
+// The leader of a drained run keeps it unasked. Returns what to say of that, or nothing if it is
+// gone.
+std::string AwaitKept(HubChannel& hub, std::uint64_t mean, Instant listed_by, Instant stored_by) {
+  proto::Question question;
+  question.mutable_history();
+  for (;; std::this_thread::sleep_for(kPoll)) {
+    const Answer answer = hub.Ask(question, proto::Answer::kHistory);
+    if (!answer.ok()) break;
+    const proto::History& history = answer->history();
+    const auto entry = std::ranges::find(history.entries(), mean,
+                                         [](const auto& each) { return each.version().number(); });
+    const bool is_listed = entry != history.entries().end();
+    if (is_listed && entry->stored())
+      return "It is kept. Once training goes on, only `headwater pin` keeps it for good.";
+    if (mean < history.first_recent() || mean == history.progress().restored_at()) return "";
+    if (Clock::now() >= (is_listed ? stored_by : std::min(listed_by, stored_by))) break;
+  }
+  return "It isn't kept so far; `headwater pin` keeps it.";
+}
+
+void PrintRunningMean(const Targets& targets, Instant listed_by, Instant stored_by) {
+  HubChannel& hub = *std::ranges::find_if(targets, &Target::answered)->channel;
+  std::vector<LedgerEntry> entries = LastEntries(hub, kEntriesSinceVersion);
   std::erase_if(entries, [](const LedgerEntry& entry) { return !entry.version; });
   if (entries.empty() || !entries.back().closing || entries.back().outer_carry == 0) return;
   const std::uint64_t closing = entries.back().version.value_or(1);
+  const std::string kept = AwaitKept(hub, closing - 1, listed_by, stored_by);
+  if (kept.empty()) return;
   fmt::print(
-      "Version {0} holds the last steps in full. Version {1} is the running mean before it, which "
-      "is often better after a constant learning rate. It stays until training goes on, or for "
-      "good with `headwater pin`.\n",
-      closing, closing - 1);
+      "Version {} holds the last steps in full. Version {} is the running mean before it, which "
+      "is often better after a constant learning rate. {}\n",
+      closing, closing - 1, kept);
 }
 
 std::string StateOf(const Target& target) {
@@ -237,7 +257,9 @@ Status RunDrain(const Arguments& arguments) {
     rest = std::move(listed);
   if (rest.ok()) {
     PrintLackingWork(*targets);
-    if (arguments.region.empty()) PrintRunningMean(*targets);
+    const Instant listed_by =
+        Clock::now() + FromSeconds(cluster->config.history > 0 ? arguments.timeout_s : 0);
+    if (arguments.region.empty()) PrintRunningMean(*targets, listed_by, deadline);
     return {};
   }
   return Error{

@@ -204,10 +204,13 @@ proto::DeltaHeader& Contributor::Announce(const ClosedDelta& work) {
 }
 
 bool Contributor::unclosed() const {
-  return situation_.open_base || !outbox_.empty() || AwaitsClosing(context_.ledger);
+  return situation_.open_base || !outbox_.empty() || AwaitsClosing(context_.ledger) ||
+         (wants_closed_ && wants_closed_ == context_.ledger.version());
 }
 
 void Contributor::SetIntake(Intake intake) {
+  const bool closes = intake == Intake::kLeavingSites && InheritsMomentum(context_.ledger);
+  wants_closed_ = closes ? context_.ledger.version() : std::nullopt;
   situation_.intake = intake;
   TellRegion();
 }
@@ -227,6 +230,7 @@ void Contributor::Describe(proto::Report& report) const {
   if (fresh) report.set_open_base(*open_base);
   report.set_uptime_s(static_cast<float>(ToSeconds(context_.now() - started_at_)));
   report.set_resting(situation_.intake != Intake::kAll);
+  if (wants_closed_) report.set_wants_closed(*wants_closed_);
   report.set_working(report.resting() ? more_to_seal() : fresh || context_.now() < working_until_);
   // The region may have folded an update since its open base was read.
   const RegionView region = region_.view();

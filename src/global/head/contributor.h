@@ -97,6 +97,7 @@ class Contributor {
   std::optional<Sealing> sealing_;
   std::optional<Instant> holding_since_;
   Instant working_until_;
+  std::optional<VersionNumber> wants_closed_;  // As in proto::Report.
   Divergence divergence_;
 };
 

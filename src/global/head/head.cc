@@ -119,8 +119,8 @@ bool Head::Settle() {
 
 void Head::Drain(bool drained) {
   const Intake intake = drained ? Intake::kLeavingSites : Intake::kAll;
-  if (departure_.begun() || intake == contributor_->intake()) return;
-  context_.log.info(drained ? "draining" : "resuming");
+  if (departure_.begun()) return;
+  if (intake != contributor_->intake()) context_.log.info(drained ? "draining" : "resuming");
   contributor_->SetIntake(intake);
   awake_ = true;
 }

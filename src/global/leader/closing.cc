@@ -1,6 +1,9 @@
 #include "global/leader/closing.h"
 
 #include <algorithm>
+#include <vector>
+
+#include "global/leader/update_rule.h"
 
 namespace headwater {
 namespace {
@@ -8,6 +11,8 @@ namespace {
 // A hub that has crashed has this long to come back with its sites. A closing version may clear the
 // momentum, which a run that goes on still needs.
 constexpr Duration kTimeToReturn = std::chrono::seconds(5);
+// These are in memory, and little of an older step is left in M.
+constexpr std::size_t kMostRulesRead = Ledger::kRecentEntries / 2;
 
 // A run that stops has no later version for what a hub that is behind still holds. It waits for
 // that hub's deltas in any case, and each would otherwise call for another closing version.
@@ -26,10 +31,46 @@ proto::Manifest Newest(const Ledger& ledger) {
 
 }  // namespace
 
+bool IsDrained(const HubRoster& roster) {
+  return std::ranges::all_of(roster.live_regions(), [&](RegionId region) {
+    return roster.report(region).resting() && !roster.report(region).leaving();
+  });
+}
+
 bool AwaitsClosing(const Ledger& ledger) {
   if (ledger.version().value_or(0) == 0) return false;
   const proto::Manifest newest = Newest(ledger);
   return !newest.rule().closing() && !newest.has_restore();
+}
+
+bool InheritsMomentum(const Ledger& ledger) {
+  return ledger.version() == ledger.tip().restored_at && Newest(ledger).rule().momentum() > 0;
+}
+
+proto::OuterRule ClosingRuleAfter(const Ledger& ledger) {
+  std::vector<proto::OuterRule> rules;  // That M has come through.
+  for (std::uint64_t version = ledger.version().value(); rules.size() < kMostRulesRead;) {
+    const Result<proto::Manifest> manifest = ledger.Read(ledger.IndexOf(version));
+    if (!manifest.ok()) break;
+    if (manifest->has_restore()) {
+      version = manifest->restore().from();
+      continue;
+    }
+    rules.push_back(manifest->rule());
+    if (rules.back().momentum() == 0 || version-- == 0) break;
+  }
+  const proto::Manifest newest = Newest(ledger);
+  return ClosingRule(newest.rule(), std::span(rules).subspan(rules.empty() ? 0 : 1),
+                     newest.drift());
+}
+
+std::optional<VersionNumber> RunningMean(const Ledger& ledger) {
+  // Version 0 and restores have no checkpoint of their own to keep.
+  const VersionNumber newest = ledger.version().value_or(0);
+  if (newest <= ledger.tip().restored_at + 1) return std::nullopt;
+  const proto::OuterRule rule = Newest(ledger).rule();
+  if (!rule.closing() || rule.carry() == 0) return std::nullopt;
+  return newest - 1;
 }
 
 Closing Closer::Review(Instant now) {
@@ -50,11 +91,14 @@ Closing Closer::Review(Instant now) {
 }
 
 Closing Closer::ReviewLedger(Duration idle_for) const {
+  const bool drained = IsDrained(roster_);
+  const auto wants_it = [this](RegionId region) {
+    const proto::Report& report = roster_.report(region);
+    return report.has_wants_closed() && ledger_.version() == report.wants_closed();
+  };
+  if (drained && std::ranges::any_of(roster_.live_regions(), wants_it)) return Closing::kNow;
   if (!AwaitsClosing(ledger_)) return Closing::kNotDue;
   const proto::Manifest newest = Newest(ledger_);
-  const bool drained = std::ranges::all_of(roster_.live_regions(), [this](RegionId region) {
-    return roster_.report(region).resting() && !roster_.report(region).leaving();
-  });
   // To open a run of an earlier release changes nothing in it.
   if (!drained && newest.rule().arithmetic() == proto::OuterRule::FORMAT_2) {
     return Closing::kNotDue;

@@ -12,8 +12,19 @@ namespace headwater {
 // A run that stops waits for the open delta of a hub that lacks no more versions than this.
 inline constexpr std::uint64_t kLittleBehind = 8;
 
+bool IsDrained(const HubRoster& roster);
+
 // Whether the newest version holds work, and is no closing version.
 bool AwaitsClosing(const Ledger& ledger);
+// Whether it is a restore or a start from a backup, whose momentum holds steps. Those keep the
+// weights that were asked for, until the operator drains the run afterwards.
+bool InheritsMomentum(const Ledger& ledger);
+
+// Of a closing version that follows the newest.
+proto::OuterRule ClosingRuleAfter(const Ledger& ledger);
+
+// The version before the newest, if the newest is a closing version that has ended its momentum.
+std::optional<VersionNumber> RunningMean(const Ledger& ledger);
 
 enum class Closing { kNotDue, kAfterLastWork, kNow };
 

@@ -350,7 +350,7 @@ void Coordinator::Weigh(std::span<proto::DeltaHeader> work, proto::Cut& cut, Ins
     return cuts_.empty() ? ledger_.at(ledger_.IndexOf(version)).rule() : cuts_.back().cut().rule();
   };
   if (work.empty()) {
-    *cut.mutable_rule() = ClosingRule(last_rule());
+    *cut.mutable_rule() = ClosingRuleAfter(ledger_);
   } else {
     const auto working = std::bind_front(&Coordinator::Works, this);
     std::vector<double> discounts;
@@ -361,7 +361,9 @@ void Coordinator::Weigh(std::span<proto::DeltaHeader> work, proto::Cut& cut, Ins
     const proto::OuterRule wanted = ends_outage
                                         ? OutageRule(last_rule(), work)
                                         : OuterRuleFor(config_, shares, StepsIn(work, shares), run);
-    *cut.mutable_rule() = RuleAfter(config_, last_rule(), wanted);
+    *cut.mutable_rule() =
+        RuleAfter(config_, last_rule(),
+                  closing_ == Closing::kNotDue ? wanted : RuleOfLastWork(last_rule(), wanted));
     sharer_.CountSteps(work, shares);
     cut.mutable_shares()->Add(shares.begin(), shares.end());
   }

@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "base/convert.h"
+#include "global/leader/closing.h"
 #include "ledger/parts.h"
 
 namespace headwater {
@@ -87,7 +88,12 @@ std::optional<proto::Manifest> Historian::Restore() const {
       *manifest.mutable_restore()->mutable_rewind() = ToProto(Progress{then->steps, then->tokens});
     }
     // The version that it replaces is kept, so that the restore can be undone.
-    if (!tip.kept->contains(tip.Replaced())) manifest.add_kept()->set_version(tip.Replaced());
+    if (tip.restored_from == wish.version() && tip.restored_at + 2 == tip.versions &&
+        !AwaitsClosing(ledger_) && tip.kept->contains(tip.undo)) {
+      *manifest.add_kept() = tip.kept->at(tip.undo);
+    } else if (!tip.kept->contains(tip.Replaced())) {
+      manifest.add_kept()->set_version(tip.Replaced());
+    }
     return manifest;
   }
   return std::nullopt;
@@ -108,6 +114,8 @@ void Historian::Amend(proto::Manifest& manifest) const {
                                                         quota > 0 && unstored < kMostUnstored) {
     kept[version].set_version(version);
   }
+  if (const auto mean = quota > 0 && IsDrained(roster_) ? RunningMean(ledger_) : std::nullopt)
+    kept[*mean].set_version(*mean);
   PinMilestone(manifest, kept);
   for (const auto& [version, each] : kept) {
     const auto old = before.find(version);
@@ -176,8 +184,10 @@ void Historian::RecordStored(KeptVersions& kept) const {
 
 std::vector<std::uint64_t> Historian::Periodic(const KeptVersions& kept) const {
   std::vector<std::uint64_t> versions;
+  const std::optional<VersionNumber> mean = RunningMean(ledger_);
   for (const auto& [version, each] : kept) {
-    if (each.has_payload() && !ledger_.tip().Protects(each)) versions.push_back(version);
+    if (each.has_payload() && !ledger_.tip().Protects(each) && version != mean)
+      versions.push_back(version);
   }
   return versions;
 }

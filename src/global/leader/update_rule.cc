@@ -25,6 +25,8 @@ constexpr double kUsualVersionSteps = 8;
 constexpr double kRounding = 1e-6;
 // A gain of 1, after the rounding of a momentum near 1.
 constexpr double kMostPlainGain = 1.001;
+// With less of a step left in M, it hardly matters what becomes of that.
+constexpr double kFaded = 1e-4;
 
 // How many regions of equal size would average out as much noise.
 double EffectiveRegions(std::span<const float> shares) {
@@ -68,15 +70,35 @@ proto::OuterRule RuleOf(double rate, double momentum, double look_ahead) {
   return rule;
 }
 
-// Regions look ahead only by what the next outer step is known to hold.
-proto::OuterRule PlainRule(double rate, double momentum) {
-  return RuleOf(rate, momentum, rate * momentum * momentum);
+// How many times an outer step moves G in the end,
+double GainOf(const proto::OuterRule& rule) { return rule.rate() / (1.0 - rule.momentum()); }
+// and in its own version.
+double AtOnce(const proto::OuterRule& rule) { return rule.rate() * (1.0 + rule.momentum()); }
+
+// How far regions look ahead under a user's constants. Sites repeat work that they don't see, so
+// only what they have seen can be added to a closing version.
+enum class Sight { kNextStep, kEachStepOnce };
+
+proto::OuterRule PlainRule(double rate, double momentum, Sight sight) {
+  proto::OuterRule rule = RuleOf(rate, momentum, rate * momentum * momentum);
+  const auto unseen = static_cast<float>(std::min(1.0, GainOf(rule)) - AtOnce(rule));
+  if (sight == Sight::kEachStepOnce) rule.set_look_ahead(std::max(rule.look_ahead(), unseen));
+  return rule;
+}
+
+bool HasSight(const proto::OuterRule& rule, Sight sight) {
+  const double plain = PlainRule(rule.rate(), rule.momentum(), sight).look_ahead();
+  return rule.hold() == 0 && plain > 0 && std::abs(rule.look_ahead() - plain) < kRounding * plain;
 }
 
 // Whether it is such a rule, and has left something in M.
 bool OwesMomentum(const proto::OuterRule& rule) {
-  const double plain = PlainRule(rule.rate(), rule.momentum()).look_ahead();
-  return rule.hold() == 0 && plain > 0 && std::abs(rule.look_ahead() - plain) < kRounding * plain;
+  return HasSight(rule, Sight::kNextStep) || HasSight(rule, Sight::kEachStepOnce);
+}
+
+// Once M holds repeated work, a look at all of it would overshoot.
+Sight SightAfter(const proto::OuterRule& last) {
+  return HasSight(last, Sight::kEachStepOnce) ? Sight::kEachStepOnce : Sight::kNextStep;
 }
 
 // These runs aren't whitened, and bear less gain.
@@ -86,11 +108,9 @@ proto::OuterRule UsersRule(const ClusterConfig& config, double regions, double s
       config.outer_momentum.value_or(MomentumFor(steps, OuterTuning().memory_steps));
   const double gain = std::lerp(1.0, std::cbrt(regions), warmth);
   const double rate = config.outer_rate.value_or(gain * (1 - momentum));
-  return PlainRule(rate, momentum);
+  // With a rate alone, each version's length changes what M is worth.
+  return PlainRule(rate, momentum, config.outer_momentum ? Sight::kEachStepOnce : Sight::kNextStep);
 }
-
-// How many times an outer step moves G in the end.
-double GainOf(const proto::OuterRule& rule) { return rule.rate() / (1.0 - rule.momentum()); }
 
 // The gain that M is paid out with, and the momentum at which that ends.
 struct PayOut {
@@ -120,7 +140,7 @@ std::optional<PayOut> PayOutFor(const ClusterConfig& config, const proto::OuterR
 proto::OuterRule PayingOutRule(const proto::OuterRule& last, const PayOut& pay_out) {
   const double before = last.momentum();
   const double momentum = std::max(pay_out.momentum, 2 - 1 / before);
-  proto::OuterRule rule = PlainRule(pay_out.gain * (1 - momentum), momentum);
+  proto::OuterRule rule = PlainRule(pay_out.gain * (1 - momentum), momentum, SightAfter(last));
   // M is worth gain mu^2 to G in the end.
   rule.set_carry(static_cast<float>(pay_out.gain * (before * before - momentum * momentum)));
   return rule;
@@ -131,6 +151,28 @@ proto::OuterRule SettlingRule(const proto::OuterRule& last) {
   proto::OuterRule rule = RuleOf(1, 0, 0);
   rule.set_carry(last.look_ahead());
   return rule;
+}
+
+// Only the default rule holds regions back.
+bool IsDefault(const proto::OuterRule& rule) { return rule.hold() != 0 && rule.momentum() != 0; }
+
+// The least carry after the `last` rule that leaves each outer step in G at least once.
+double LeastCarry(const proto::OuterRule& last, std::span<const proto::OuterRule> earlier) {
+  double least = 1 - AtOnce(last);
+  double paid = 0;  // Of M, since an earlier version: what G has got,
+  double left = 1;  // and what is left.
+  const proto::OuterRule* next = &last;
+  for (const proto::OuterRule& rule : earlier) {
+    paid = next->carry() + next->momentum() * (next->rate() * next->momentum() + paid);
+    left *= next->momentum();
+    if (rule.momentum() == 0 || left < kFaded) return least;
+    // All that is known of older steps is that the prediction held them.
+    if (&rule == &earlier.back() || !IsDefault(rule))
+      return std::max(least, (rule.look_ahead() - paid) / left);
+    least = std::max(least, (1 - AtOnce(rule) - paid) / left);
+    next = &rule;
+  }
+  return last.look_ahead();
 }
 
 }  // namespace
@@ -185,23 +227,49 @@ proto::OuterRule RuleAfter(const ClusterConfig& config, const proto::OuterRule& 
                            const proto::OuterRule& wanted) {
   proto::OuterRule rule = wanted;
   if (OwesMomentum(last)) {
-    if (const auto pay_out = PayOutFor(config, last, wanted)) rule = PayingOutRule(last, *pay_out);
+    if (const auto pay_out = PayOutFor(config, last, wanted)) {
+      rule = PayingOutRule(last, *pay_out);
+    } else if (config.outer_momentum && SightAfter(last) == Sight::kNextStep) {
+      rule = PlainRule(wanted.rate(), wanted.momentum(), Sight::kNextStep);
+    }
   } else if (config.whitens()) {
     // The look-ahead is what M is worth to the prediction, so G makes up for any change of it.
     rule.set_carry(last.look_ahead() - rule.look_ahead());
-  } else if (last.hold() != 0 && last.momentum() != 0) {
-    // Only the default rule holds regions back.
+  } else if (IsDefault(last)) {
     rule = SettlingRule(last);
   }
   rule.set_outage(wanted.outage());
   return rule;
 }
 
-proto::OuterRule ClosingRule(const proto::OuterRule& last) {
-  // A user's rule looks ahead by just what one more of its steps adds.
-  const bool is_users = OwesMomentum(last) || (last.hold() == 0 && last.look_ahead() == 0);
-  proto::OuterRule rule =
-      is_users ? RuleOf(last.rate(), last.momentum(), last.look_ahead()) : SettlingRule(last);
+proto::OuterRule RuleOfLastWork(const proto::OuterRule& last, const proto::OuterRule& wanted) {
+  if (!IsDefault(last) || !IsDefault(wanted) ||
+      AtOnce(wanted) + wanted.look_ahead() + kRounding >= AtOnce(last) + last.look_ahead()) {
+    return wanted;
+  }
+  proto::OuterRule rule = RuleOf(last.rate(), last.momentum(), last.look_ahead());
+  rule.set_hold(wanted.hold());
+  return rule;
+}
+
+proto::OuterRule ClosingRule(const proto::OuterRule& last,
+                             std::span<const proto::OuterRule> earlier, const proto::Drift& drift) {
+  // Such a rule looks ahead by just what one more of its steps adds.
+  const bool steps_once_more =
+      HasSight(last, Sight::kNextStep) || (last.hold() == 0 && last.look_ahead() == 0);
+  proto::OuterRule rule = steps_once_more ? RuleOf(last.rate(), last.momentum(), last.look_ahead())
+                                          : SettlingRule(last);
+  if (IsDefault(last)) {
+    // The lead is right as far as the work was progress along M, or sites have come to rest on it.
+    const double kept = std::clamp<double>(drift.alignment(), 1 - Vigor(drift), 1);
+    const double least = std::min<double>(LeastCarry(last, earlier), last.look_ahead());
+    rule.set_carry(static_cast<float>(std::lerp(least, double{last.look_ahead()}, kept)));
+  } else if (!steps_once_more && OwesMomentum(last)) {
+    // Earlier steps may have had less gain.
+    const double gain = std::min(1.0, GainOf(last));
+    rule.set_rate(static_cast<float>(gain));
+    rule.set_carry(static_cast<float>(gain * last.momentum() * last.momentum()));
+  }
   rule.set_closing(true);
   return rule;
 }

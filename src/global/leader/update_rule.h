@@ -64,9 +64,17 @@ proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float
 proto::OuterRule RuleAfter(const ClusterConfig& config, const proto::OuterRule& last,
                            const proto::OuterRule& wanted);
 
-// For the version with no deltas that is made once no site trains: it goes to the prediction of the
-// `last` rule, and so holds the last steps. journal/closing-version.md has the measurements.
-proto::OuterRule ClosingRule(const proto::OuterRule& last);
+// For a version with work that only the closing version is to follow. That one can take back no
+// more lead than this has, so the last region's delta alone doesn't lower it.
+proto::OuterRule RuleOfLastWork(const proto::OuterRule& last, const proto::OuterRule& wanted);
+
+// For the version with no deltas that is made once no site trains. It goes to the prediction of the
+// `last` rule, and so holds the last steps. But the prediction has them `lead` times, and no later
+// step will correct their noise. So it stops short of that, as far as the `earlier` rules, newest
+// first, leave every step in G at least once. journal/closing-version.md has the measurements.
+proto::OuterRule ClosingRule(const proto::OuterRule& last,
+                             std::span<const proto::OuterRule> earlier = {},
+                             const proto::Drift& drift = {});
 
 // For the version that ends an outage: it goes from the prediction of the `last` rule to the mean
 // of the regions' models, and leaves no momentum. Its gain is 1, so it undoes no discount.

@@ -188,6 +188,11 @@ void Chain::Truncate(std::uint64_t applied, std::vector<Digest> needed) {
   const std::uint64_t newest = context_.book.version().value_or(0);
   std::vector<std::uint64_t> own = Checkpoints();
   std::erase_if(own, [applied](std::uint64_t version) { return version > applied; });
+  // A drain's running mean must not cut the recent versions short.
+  for (const proto::Kept& kept : context_.book.kept()) {
+    if (!context_.book.Protects(kept) && kept.version() % context_.config.checkpoint_every != 0)
+      std::erase(own, kept.version());
+  }
   // The older of two checkpoints stands in if the newer one turns out to be damaged.
   const std::uint64_t floor = own.size() < 2 ? 0 : own[own.size() - 2];
   std::uint64_t first_step = floor;

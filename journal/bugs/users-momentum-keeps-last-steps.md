@@ -1,0 +1,27 @@
+# Under a user's momentum, an export lacked most of its last steps (partly open)
+
+**Found by** an independent test of the core.
+
+**How it showed.** With `outer_momentum = 0.9`, a drained run exported 261 of 300 steps, and 0.27 of the last one.
+
+**Cause.** Under a user's constants, regions looked ahead by only one outer step, and the closing version made just that step.
+
+**What failed.** Paying M out at the closing. Sites had repeated the work that they didn't see, so it overshot.
+
+**Fix.** Regions now look ahead until they see each step once, or at the rule's gain if that is less. The closing version then pays M out at that gain.
+A rule that already shows as much is unchanged, such as DiLoCo's 0.7 and 0.9. These are exports' losses at a momentum of 0.9, in virtual time, with one seed.
+
+| Job | Before | Only paying out | Now |
+|---|---|---|---|
+| `fine-tuning`, 100 steps, decayed | 2.914 | 3.215 | 2.634 |
+| The same at a constant rate | 2.687 | 3.041 | 2.595 |
+| `window`, 300 steps, decayed | 2.426 | 2.422 | 2.350 |
+| `curves`, 400 steps, decayed | 0.0040 | 0.0041 | 0.0011 |
+| `convnet`, 200 steps, decayed | 0.529 | 0.537 | 0.490 |
+| **The same at a constant rate** | 0.475 | 0.491 | 0.486 |
+| **`bowl`, decayed** | 0.00189 | 0.00189 | 0.00194 |
+| **The same at a constant rate, where its sites swing to a loss of over 1,000 either way** | 6.5 | 29 | 82 |
+
+**Still open.** With `outer_rate` alone, each version's length changes what M is worth, so a longer look would jolt the sites. And a run that had the momentum under 0.3.0 keeps the short look, since its M holds repeated work.
+
+**Tests.** `test_an_export_under_a_users_momentum_holds_its_last_steps` and `RuleChange.AClosingVersionHoldsEachStepOnceUnderAUsersMomentum`. The same for a rate alone is expected to fail.
