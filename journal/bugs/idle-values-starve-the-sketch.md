@@ -1,4 +1,4 @@
-# A thin region lost its work if most of the model was idle
+# A thin region lost its work if most of the model was idle (partly open)
 
 **Found by** an independent test of the hubs.
 
@@ -15,5 +15,10 @@ If a source starts a shard unasked, as after its restart, the hub drops that fra
 Letting the source pick the values with no momentum goes wrong under plain averaging and after a drain, where none has any.
 
 **Tests.** `SketchCoder.ValuesThatNeverMoveNeedNoRefining`, and the drawn `SketchTest.ValuesThatNeverMovedAreExactWhateverItsSourceForgets`.
+
+An independent test on real hubs found idle values exact at a site 100 versions behind, and a hub caught up 12 s after a cut of 22 versions.
+
+**What is left.** That test also gave idle values weight decay, which changes every digest. A region on 0.5 Mbit/s then lost four or five updates, and recovered.
+The source would need the hub's own version to send a difference from it. `SketchCoder.KnownBugValuesThatOnlyDecayNeedNoRefining` is expected to fail.
 
 **Cost.** A pass over the model when a sketch begins, and up to a sixteenth of a bit for each value in its first request.

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "main/known_bug.h"
 #include "numeric/kernels.h"
 #include "numeric/samples.h"
 
@@ -93,6 +94,19 @@ TEST(SketchCoder, ValuesThatNeverMoveNeedNoRefining) {
       coder.Next(model, {}, 0, 0, 1.2, DigestsOfPieces(model, 0)).header;
   const auto allowed = static_cast<float>(ClusterConfig().max_staleness + 1);
   EXPECT_LE(frame.error(), allowed * frame.pace());
+}
+
+TEST(SketchCoder, KnownBugValuesThatOnlyDecayNeedNoRefining) {
+  const auto layout = std::make_shared<const Layout>(*Layout::Of({{.name = "w", .shape = {1024}}}));
+  std::vector<float> weights = Gaussian(1024, 0);
+  GlobalModel model;
+  ASSERT_TRUE(model.Load(layout, 0, FirstPayload(*layout, weights)).ok());
+  const PieceDigests own = DigestsOfPieces(model, 0);
+  Scale(1 - 1e-5F, weights);
+  ASSERT_TRUE(model.Load(layout, 0, FirstPayload(*layout, weights)).ok());
+  const proto::SketchFrame frame = SketchCoder().Next(model, {}, 0, 0, 1.2, own).header;
+  const auto allowed = static_cast<float>(ClusterConfig().max_staleness + 1);
+  KnownBug([&] { EXPECT_LE(frame.error(), allowed * frame.pace()); });
 }
 
 TEST(SketchCoder, ABufferIsExact) {
