@@ -35,6 +35,12 @@ class PacedRun {
   void SetLink(RegionId region, double share_of_usual);
   void SetDelay(RegionId from, RegionId to, Duration delay) { world_.link(from, to).delay = delay; }
   void SetStep(RegionId region, double step_s) { step_s_[region] = step_s; }
+  void SlowDisk(RegionId region, double step_write_s) {
+    world_.machine(region).step_job_delay = FromSeconds(step_write_s);
+  }
+  void SlowCombining(RegionId region, double slice_s) {
+    world_.machine(region).combine_job_delay = FromSeconds(slice_s);
+  }
   void Cut(RegionId one, RegionId other, double for_s);
   void CutOff(RegionId region, double for_s);
   // Its sites stay, and take no more steps.

@@ -237,6 +237,8 @@ void SimJobs::Post(Queue queue, std::function<void()> job, std::function<void()>
   };
   Duration wait = place_.WorkTime();
   if (queue == Queue::kModel) wait += place_.world.machine(place_.host).model_job_delay;
+  if (queue == Queue::kSteps) wait += place_.world.machine(place_.host).step_job_delay;
+  if (queue == Queue::kCombine) wait += place_.world.machine(place_.host).combine_job_delay;
   place_.After(wait, [this, queue, &line, run_first](WanProcess&) {
     // A flip in work that has no digest yet is other work, which all hubs then apply alike.
     const double flips =

@@ -66,7 +66,9 @@ struct Machine {
   std::array<Instant, kMostStripes> stripe_paused_until;
   std::array<std::shared_ptr<KeptModel>, kMostStripes> kept;  // For each stripe's next shift.
   Duration model_job_delay{};  // It then applies versions more slowly than it stores them.
-  MachineId head = 0;          // Whose disk stripe 0 is.
+  Duration step_job_delay{};   // Its disk takes this long to store a step.
+  Duration combine_job_delay{};
+  MachineId head = 0;                            // Whose disk stripe 0 is.
   std::array<bool, kMostStripes> stripe_gone{};  // It has joined a newer hub of the region.
   bool rivalled = false;                         // Another of its region has run in this life.
   bool vouched = false;                          // By an operator, in this life.

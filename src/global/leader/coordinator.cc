@@ -206,7 +206,9 @@ void Coordinator::WatchCuts(Instant now) {
   for (const proto::DeltaHeader& delta : cuts_.front().deltas()) {
     if (ValidWanBits(delta.bits())) slower = std::max(slower, delta.bits() / policy_.usual_bits());
   }
-  if (const auto laggard = cuts_.front().FindLaggard(roster_, slower * policy_.version_s(), now)) {
+  const double usual_s =
+      cuts_.front().may_lack_slices() ? policy_.version_s() : policy_.allowed_s();
+  if (const auto laggard = cuts_.front().FindLaggard(roster_, slower * usual_s, now)) {
     policy_.OnHeldUp(*laggard, now);
     AbandonCutsThatNeed(*laggard, "holds it up");
   }

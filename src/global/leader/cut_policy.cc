@@ -411,9 +411,11 @@ void CutPolicy::OnCut(const RunFacts& run, Instant now) {
 
 void CutPolicy::OnHeldUp(RegionId region, Instant now) {
   probations_[region].Extend(now);
-  slack_ = std::min(2 * slack_, kMostSlack);
+  slack_ *= 2;
   minds_routes_ = true;
 }
+
+double CutPolicy::version_s() const { return version_s_ * std::min(slack_, kMostSlack); }
 
 bool CutPolicy::Shuns(RegionId region) const {
   return region < terms_.hubs.size() && terms_.hubs[region].left_behind &&

@@ -69,7 +69,9 @@ class CutPolicy {
   [[nodiscard]] bool Shuns(RegionId region) const;
   // What a version should take, from its cut until it is stored. It doubles each time that one
   // version is held up, as the estimates may be wrong and no hub to blame.
-  [[nodiscard]] double version_s() const { return version_s_ * slack_; }
+  [[nodiscard]] double allowed_s() const { return version_s_ * slack_; }
+  // The same within a bound, for the waits that start nothing over.
+  [[nodiscard]] double version_s() const;
   // From one version to the next.
   [[nodiscard]] double period_s() const { return std::max(period_s_, version_s()); }
   // The bits that this time is for.

@@ -1,6 +1,7 @@
 #include "global/leader/open_cut.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <utility>
 
@@ -83,12 +84,30 @@ std::optional<proto::PayloadRef> OpenCut::Stored(const HubRoster& roster) const 
   return std::nullopt;
 }
 
+bool OpenCut::AwaitsOnlyDisks(const HubRoster& roster) const {
+  const auto has_arrived = [this](const proto::Report& report) {
+    const proto::CutProgress* progress = ProgressIn(report);
+    return progress != nullptr &&
+           std::ranges::all_of(progress->missing_slices(), std::logical_not());
+  };
+  std::set<Digest> stored;
+  for (const RegionId region : roster.live_regions()) {
+    const proto::Report& report = roster.report(region);
+    // It could take the place of a voter whose disk hangs.
+    if (report.voting() && report.current() && !has_arrived(report)) return false;
+    if (const auto* progress = ProgressIn(report); progress != nullptr && progress->has_stored())
+      stored.insert(FromProto(progress->stored().digest()));
+  }
+  return stored.size() <= 1 && roster.MajorityHas(has_arrived);
+}
+
 void OpenCut::TakeTurn(Instant now) { turn_at_ = moved_at_ = now; }
 
 std::optional<RegionId> OpenCut::FindLaggard(const HubRoster& roster, double expected_s,
                                              Instant now) {
   Arrears owned;
   for (const RegionId owner : cut_.owners()) ++owned[owner];
+  for (const auto& [owner, count] : owned) may_lack_slices_ |= roster.report(owner).disk_failing();
   Arrears slices;  // As a share of what each owns.
   Arrears pieces;
   double missing = 0;
@@ -125,7 +144,7 @@ std::optional<RegionId> OpenCut::FindLaggard(const HubRoster& roster, double exp
   const double taken_s = ToSeconds(now - turn_at_);
   const bool overdue =
       taken_s > kPatienceS + kOverdue * expected_s && missing > arrivals_per_s_ * taken_s / 2;
-  if (!stalled && !overdue) return std::nullopt;
+  if ((!stalled && !overdue) || AwaitsOnlyDisks(roster)) return std::nullopt;
   // A slow contributor delays every owner alike, so an owner that stands out is itself the cause.
   if (const auto owner = Outlier(slices)) return owner;
   if (const auto contributor = Outlier(pieces)) return contributor;

@@ -35,16 +35,20 @@ class OpenCut {
   // Starts its time again: until now, the links carried the cut before it.
   void TakeTurn(Instant now);
   // Once the cut has stalled, or is long overdue and far from done, the hub that is far behind the
-  // others, if one is.
+  // others, if one is. Slow disks are no cause, since a new cut would be written to the same ones.
   std::optional<RegionId> FindLaggard(const HubRoster& roster, double expected_s, Instant now);
+  // Whether an owner's disk was seen to fail. A slice is made once, so waiting may not bring it.
+  [[nodiscard]] bool may_lack_slices() const { return may_lack_slices_; }
 
  private:
   [[nodiscard]] const proto::CutProgress* ProgressIn(const proto::Report& report) const;
+  [[nodiscard]] bool AwaitsOnlyDisks(const HubRoster& roster) const;
 
   Ballot ballot_;
   proto::Cut cut_;
   std::vector<proto::DeltaHeader> deltas_;
   std::set<RegionId> held_;
+  bool may_lack_slices_ = false;
   Instant turn_at_;
   Instant moved_at_;
   double missing_ = 0;
