@@ -81,6 +81,9 @@ void Proposer::Inherit(Instant now) {
   if (promises_.size() < majority) return;
   if (stage_ == Stage::kPreparing) {
     stage_ = Stage::kCatchingUp;
+    // A voter writes twice between two answers: the last entry, and its next vote.
+    const auto proven = static_cast<int>(3 * (now - waiting_since_) / kMajoritySilence);
+    patience_ = std::min(patience_, std::max(kMostUnprovenPatience, proven));
     waiting_since_ = pulse_at_ = now;
   }
   std::vector<Report> reports;

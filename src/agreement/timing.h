@@ -27,7 +27,9 @@ inline constexpr Duration kStall = std::chrono::seconds(10);
 
 // Slow disks hold up promises and votes. So each ballot that ends for lack of answers doubles
 // kMajoritySilence and kStall for the hub's next, up to this factor, until it has long had none.
-inline constexpr int kMostPatience = 8;
+inline constexpr int kMostPatience = 32;
+// A leader keeps only this much of it, unless its election has shown that a write takes longer.
+inline constexpr int kMostUnprovenPatience = 8;
 inline constexpr Duration kPatienceLasts = std::chrono::seconds(60);
 
 inline constexpr Duration kRecoveryPoll = std::chrono::milliseconds(500);

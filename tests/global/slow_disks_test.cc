@@ -29,6 +29,14 @@ TEST(SlowDisks, ABareMajorityWithOneGoesOn) {
   EXPECT_GE(Entries(cluster), 20);
 }
 
+TEST(SlowDisks, ABareMajorityGoesOnThoughEachVoteTakesTwentySeconds) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  cluster.Stop(2);
+  cluster.hub(1).fsync = 10s;
+  EXPECT_GE(Entries(cluster), 3);
+}
+
 TEST(SlowDisks, ReplicasThatAllHaveOneGoOn) {
   for (const Duration fsync : {600ms, 1100ms}) {
     ScriptedCluster cluster(3, 3);
