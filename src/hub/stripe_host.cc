@@ -273,9 +273,12 @@ void StripeHost::Post(Queue queue, std::function<void()> job, std::function<void
   asio::post(queues_.at(static_cast<std::size_t>(queue)),
              [this, shift = shift_, job = std::move(job), done = std::move(done)]() mutable {
                job();
-               Control([this, shift, done = std::move(done)] {
-                 if (shift == shift_) done();
+               job_ends_.Add([this, shift, done = std::move(done)] {
+                 if (shift != shift_) return;
+                 done();
+                 if (stripe_) stripe_->Settle();
                });
+               Control([this] { job_ends_.Run(); });
              });
 }
 

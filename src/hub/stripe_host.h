@@ -11,6 +11,7 @@
 #include "global/stripe/stripe.h"
 #include "hub/admin/reader_service.h"
 #include "hub/copies/lender.h"
+#include "hub/job_ends.h"
 #include "hub/life/ending.h"
 #include "hub/machines/assignment.h"
 #include "hub/reader_budget.h"
@@ -165,6 +166,7 @@ class StripeHost : private Jobs, private StripeView {
   Instant version_at_ = Clock::now();
   std::atomic<Duration> version_gap_{};
 
+  JobEnds job_ends_;
   asio::io_context control_{1};
   asio::steady_timer ticker_{control_};
   std::thread control_thread_;

@@ -6,7 +6,6 @@ import signal
 import pytest
 from command import REGIONS, call, eventually, objects, output, preloading, refusal
 from hubs import Hubs
-from known_bug import known_bug
 from safetensors import safe_open
 
 
@@ -362,9 +361,5 @@ def test_an_undo_does_not_wait_long_for_a_slow_disk_in_a_bare_majority(tmp_path)
         # That is the time of 100 of its syncs. The first restore, of a stored version, takes 6 s.
         for _ in range(4):
             done = call("restore", hubs.folder, version, "--region=north", "--wait-s=20")
-            if done.returncode:
-                break
-            version = done.stdout.split()[-1].strip(".")
-        assert done.returncode == 0 or "isn't done in time" in done.stderr, done.stderr
-        with known_bug("the undo's checkpoint waits behind the slow disk's steps"):
             assert done.returncode == 0, done.stderr
+            version = done.stdout.split()[-1].strip(".")

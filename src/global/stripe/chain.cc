@@ -113,8 +113,9 @@ std::vector<WantedPayload> Chain::LostHistory() const {
   return lost;
 }
 
-std::optional<std::uint64_t> Chain::NextToKeep() const {
+std::optional<std::uint64_t> Chain::NextToKeep(bool is_protected) const {
   for (const proto::Kept& kept : context_.book.kept()) {
+    if (context_.book.Protects(kept) != is_protected) continue;
     const Archive::Entry* entry = archive_.Find(NameOf(kept));
     if ((entry == nullptr || entry->missing > 0) && Rebuilds(kept.version())) return kept.version();
   }

@@ -30,8 +30,8 @@ class Chain {
   // The kept versions that this stripe lacks, and can't make from its own disk. First those that
   // an operator asked for, and then the newest.
   [[nodiscard]] std::vector<WantedPayload> LostHistory() const;
-  // A kept version that it lacks, and can make.
-  [[nodiscard]] std::optional<std::uint64_t> NextToKeep() const;
+  // A kept version that it lacks, and can make. Pins and a restore's undo are protected.
+  [[nodiscard]] std::optional<std::uint64_t> NextToKeep(bool is_protected) const;
   void DescribeHistory(std::optional<std::uint64_t> applied, proto::StripeReport& report) const;
 
   // Keeps what the peer is about to fetch, for a while, and says what there is.

@@ -30,12 +30,24 @@ void Checkpointer::Advance(const Held& model) {
   const bool has_own = restored || HasWhole(model.version, model.version);
   if (!has_own && (distrusts_disk_ || !chain_.Rebuilds(model.version))) {
     if (!AwaitsSeal()) Begin(model, /*from_memory=*/true);
-  } else if (due_ && !HasWhole(due_->version, model.version) && chain_.Rebuilds(due_->version)) {
-    Begin(*due_, /*from_memory=*/false);
-  } else if (const std::optional<std::uint64_t> kept = chain_.NextToKeep();
-             kept && *kept <= model.version) {
-    Begin({.version = *kept}, /*from_memory=*/false);
+    return;
   }
+  for (auto reason = turns_.begin(); reason != turns_.end(); ++reason) {
+    if (const std::optional<Held> due = DueFor(*reason, model.version)) {
+      std::rotate(reason, reason + 1, turns_.end());
+      return Begin(*due, /*from_memory=*/false);
+    }
+  }
+}
+
+std::optional<Checkpointer::Held> Checkpointer::DueFor(Reason reason, std::uint64_t newest) const {
+  if (reason == Reason::kSchedule) {
+    const bool is_due = due_ && !HasWhole(due_->version, newest) && chain_.Rebuilds(due_->version);
+    return is_due ? due_ : std::nullopt;
+  }
+  const std::optional<std::uint64_t> kept = chain_.NextToKeep(reason == Reason::kProtected);
+  if (!kept || *kept > newest) return std::nullopt;
+  return due_ && due_->version == *kept ? *due_ : Held{.version = *kept};
 }
 
 void Checkpointer::Forget() {

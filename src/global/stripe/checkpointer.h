@@ -36,6 +36,8 @@ class Checkpointer {
   void ListInUse(std::vector<Digest>& names) const;
 
  private:
+  enum class Reason { kProtected, kSchedule, kHistory };
+
   struct Writing {
     PayloadId id;
     Held held;
@@ -43,6 +45,7 @@ class Checkpointer {
     bool from_memory = false;
   };
 
+  [[nodiscard]] std::optional<Held> DueFor(Reason reason, std::uint64_t newest) const;
   [[nodiscard]] bool OnSchedule(std::uint64_t version) const;
   // Whether a checkpoint from `first` to `last` has all its shards, and is sealed or will be.
   [[nodiscard]] bool HasWhole(std::uint64_t first, std::uint64_t last) const;
@@ -60,6 +63,8 @@ class Checkpointer {
   VersionSource& source_;
 
   std::optional<Held> due_;  // The newest version on the schedule.
+  // On a slow disk the schedule always has one due, so whichever has waited longest goes next.
+  std::vector<Reason> turns_{Reason::kProtected, Reason::kSchedule, Reason::kHistory};
   std::shared_ptr<const Writing> writing_;
   bool distrusts_disk_ = false;
   Instant begin_at_;
