@@ -59,3 +59,9 @@ At 75 s, hubs 3, 4 and 5 are asked to stop. The first two are gone at 87 s, so a
 Hub 6 has caught up at 114 s, and hub 5 at 123 s, when the next entry is chosen at once. Version 7 follows at 132 s, but hub 5's last delta is meant for version 8, and time is up at 135 s.
 So this is the known slow stop, by way of another known issue: the majority comes to need a voter that a thin link has left behind. The trace ends there, and doesn't show that delta's verdict.
 In a13c20fc itself the seed is another run, in which all hubs stop in 35.7 s, so it is an ordinary test again.
+
+**Why seed 2281 took over 60 s at f12d6084.** Twenty hubs stop, and the thinnest has three deltas of three pieces left. Each piece takes its link 1.2 s, and there were two other costs.
+
+- Hubs report their stop one by one, so the shards moved several times within a second. Pieces stayed queued for former owners, and hubs with an old agenda asked for more. Nine pieces took 23 sends.
+  A move now cancels that shard's piece, and a former owner's request is ignored (`ScatterTest.*`).
+- The hub spent over 30 s on four shards of a checkpoint that other hubs asked for. That is mostly the simulator's doing: its links give catching up a fifth of the parcels, whole, where the mesh gives it 15% of the bytes. The simulator is unchanged in that.

@@ -7,6 +7,7 @@
 #include "base/digest.h"
 #include "global/stripe/backlog.h"
 #include "global/stripe/fetcher.h"
+#include "global/stripe/scatter.h"
 
 namespace headwater {
 namespace {
@@ -38,6 +39,14 @@ class Hub : PayloadStore, Wan, Jobs {
   }
   void WantNothing() { wants_ = false; }
   [[nodiscard]] std::size_t queued() const { return parcels_.size(); }
+  // Returns its number of shards.
+  std::uint32_t LearnModel() {
+    proto::StripeOrders orders;
+    *orders.mutable_model() = ToProto(std::vector<TensorSpec>{{"w", {1 << 20}}});
+    orders.add_steps();
+    book_.Take(orders);
+    return book_.layout()->shards();
+  }
   void AddSpare() { config_.regions[context_.self].machines.resize(2); }
 
  private:
@@ -95,6 +104,8 @@ class Hub : PayloadStore, Wan, Jobs {
  public:
   Archive archive{context_, *this, [](auto&&...) {}};
   Backlog backlog{context_, archive};
+  Combiner combiner{context_, archive};
+  Scatter scatter{context_, combiner};
 
  private:
   Fetcher fetcher_{context_, archive};
@@ -195,6 +206,27 @@ TEST(FetchingTest, AllPeersTogetherOweARepairLessThanASecondOfTheLink) {
   }
   EXPECT_TRUE(hubs[0].archive.Holds(wanted.payload));
   EXPECT_LT(most_queued, std::chrono::seconds(1) / kTick);
+}
+
+TEST(ScatterTest, OnlyAShardsOwnerHasItsPieceQueuedHoweverOftenShardsMove) {
+  const Instant now;
+  std::deque<Hub> hubs;
+  Hub& hub = hubs.emplace_back(0, hubs, now);
+  const std::uint32_t shards = hub.LearnModel();
+  const DeltaId delta{0, 1, 1};
+  hub.scatter.Add(delta, 1, Shards(shards, MakeBlob(Bytes(kShardBytes, std::byte{1}))));
+  std::uint64_t draws = 0;
+  for (int move = 0; move < 20; ++move) {
+    proto::Agenda agenda;
+    for (std::uint32_t shard = 0; shard < shards; ++shard)
+      agenda.add_owners(static_cast<std::uint32_t>(1 + SeedOf({++draws}) % 3));
+    hub.scatter.Follow(agenda);
+    proto::WantPieces stale;
+    *stale.mutable_delta() = ToProto(delta);
+    stale.add_shards(0);
+    hub.scatter.OnWant(1 + agenda.owners(0) % 3, stale);
+    ASSERT_EQ(hub.queued(), shards);
+  }
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 #include "global/stripe/scatter.h"
 
 #include <algorithm>
-#include <set>
 
 #include "base/convert.h"
 #include "global/leader/open_cut.h"
@@ -30,26 +29,25 @@ void Scatter::DropAll() {
 }
 
 void Scatter::Cancel(const DeltaId& delta) {
-  for (RegionId owner = 0; owner < context_.regions(); ++owner)
-    context_.wan.Cancel(PieceGroup(delta.sequence, owner));
+  for (std::uint32_t shard = 0; shard < context_.book.layout()->shards(); ++shard)
+    context_.wan.Cancel(PieceGroup(delta.sequence, shard));
 }
 
 void Scatter::Follow(const proto::Agenda& agenda) {
   for (auto& [id, delta] : deltas_) {
+    delta.follows_agenda = false;
     const proto::Cut* cut = CutHolding(agenda, id);
     if (cut == nullptr && IsRest(id)) continue;
     const auto& owners = cut != nullptr ? cut->owners() : agenda.owners();
     if (std::cmp_not_equal(owners.size(), delta.pieces.size())) continue;
     // It is in a version that this hub has yet to hear of, or is about to be refused.
     if (cut == nullptr && agenda.chosen_version() > context_.book.version()) continue;
-    const std::set<RegionId> still_owning(owners.begin(), owners.end());
+    delta.follows_agenda = true;
     for (std::uint32_t shard = 0; shard < delta.pieces.size(); ++shard) {
       const RegionId owner = owners[static_cast<int>(shard)];
       const std::optional<RegionId> former = std::exchange(delta.sent_to[shard], owner);
       if (former == owner) continue;
-      if (former && !still_owning.contains(*former)) {
-        context_.wan.Cancel(PieceGroup(id.sequence, *former));
-      }
+      if (former) context_.wan.Cancel(PieceGroup(id.sequence, shard));
       Send(id, delta, shard, owner);
     }
   }
@@ -58,8 +56,11 @@ void Scatter::Follow(const proto::Agenda& agenda) {
 void Scatter::OnWant(RegionId from, const proto::WantPieces& want) {
   const auto found = deltas_.find(FromProto(want.delta()));
   if (found == deltas_.end()) return;
+  const auto& [id, delta] = *found;
   for (const std::uint32_t shard : want.shards()) {
-    if (shard < found->second.pieces.size()) Send(found->first, found->second, shard, from);
+    if (shard >= delta.pieces.size()) continue;
+    // A hub with an older agenda no longer owns the shard, and one with a newer will be sent it.
+    if (!delta.follows_agenda || delta.sent_to[shard] == from) Send(id, delta, shard, from);
   }
 }
 
@@ -75,7 +76,7 @@ void Scatter::Send(const DeltaId& id, const Outgoing& delta, std::uint32_t shard
                     Parcel{.header = header.SerializeAsString(),
                            .body = delta.pieces[shard],
                            .order = PieceOrder(delta.aimed_version, shard, context_.regions()),
-                           .group = PieceGroup(id.sequence, owner)});
+                           .group = PieceGroup(id.sequence, shard)});
 }
 
 }  // namespace headwater

@@ -26,6 +26,7 @@ class Scatter {
     std::uint64_t aimed_version = 0;
     Shards pieces;
     std::vector<std::optional<RegionId>> sent_to;
+    bool follows_agenda = false;  // Whether those are the owners, for all that this hub knows.
   };
 
   void Cancel(const DeltaId& delta);

@@ -48,13 +48,13 @@ inline std::uint64_t PieceOrder(std::uint64_t version, std::uint32_t shard, std:
   return SliceOrder(version, shard) - kLeadForEachHub * hubs;
 }
 
-// The groups that parcels are cancelled by: a step's slices, a delta's pieces, or the shards of a
-// payload that were asked for. Each is for one hub.
+// The groups that parcels are cancelled by: a step's slices for one hub, one piece of a delta, or
+// the shards of a payload that one hub asked for.
 inline std::uint64_t SliceGroup(const Digest& step, RegionId to) {
   return ((((step.high << 32U) + step.low) << 8U) + to) << 2U;
 }
-inline std::uint64_t PieceGroup(std::uint64_t sequence, RegionId owner) {
-  return (((sequence << 16U) + owner) << 2U) + 1;
+inline std::uint64_t PieceGroup(std::uint64_t sequence, std::uint32_t shard) {
+  return (((sequence << 12U) + shard) << 2U) + 1;
 }
 inline std::uint64_t FetchGroup(const Digest& payload, RegionId to) {
   return SliceGroup(payload, to) + 2;
