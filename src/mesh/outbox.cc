@@ -136,6 +136,20 @@ std::optional<Outgoing> PeerOutbox::Next(const Room& room, Instant now) {
   return NextOf(wire::CATCH_UP, room, now);
 }
 
+bool PeerOutbox::GoesBefore(Position one, Position other) const {
+  return std::pair(turns_.Lead(one.first), one) < std::pair(turns_.Lead(other.first), other);
+}
+
+PeerOutbox::Entries::iterator PeerOutbox::FirstIn(Queue& queue) const {
+  auto first = queue.entries.begin();
+  if (first->second.item.priority != wire::CATCH_UP) return first;
+  for (const Cargo cargo : kCargoes) {
+    const auto other = queue.entries.lower_bound({FirstOrderOf(cargo), 0});
+    if (other != queue.entries.end() && GoesBefore(other->first, first->first)) first = other;
+  }
+  return first;
+}
+
 std::optional<Outgoing> PeerOutbox::NextOf(wire::Priority priority, const Room& room, Instant now) {
   Queue* best = nullptr;
   RegionId best_hop = 0;
@@ -143,7 +157,7 @@ std::optional<Outgoing> PeerOutbox::NextOf(wire::Priority priority, const Room& 
   for (RegionId hop = 0; hop < queues_.size(); ++hop) {
     Queue& queue = queues_[hop][priority];
     if (queue.entries.empty() || !routes_.direct(hop)) continue;
-    if (best != nullptr && best->entries.begin()->first < queue.entries.begin()->first) continue;
+    if (best != nullptr && GoesBefore(FirstIn(*best)->first, FirstIn(queue)->first)) continue;
     if (const std::uint64_t bytes = room(hop, priority == wire::SMALL_MESSAGE); bytes > 0) {
       best = &queue;
       best_hop = hop;
@@ -155,7 +169,8 @@ std::optional<Outgoing> PeerOutbox::NextOf(wire::Priority priority, const Room& 
 }
 
 Outgoing PeerOutbox::Cut(RegionId hop, Queue& queue, std::uint64_t max_bytes, Instant now) {
-  auto& [position, entry] = *queue.entries.begin();
+  const auto first = FirstIn(queue);
+  auto& [position, entry] = *first;
   const Item& item = entry.item;
   const ByteView rest = ByteView(*item.body).subspan(entry.sent_bytes + entry.abandoned_bytes);
   Outgoing out{.hop = hop,
@@ -177,6 +192,8 @@ Outgoing PeerOutbox::Cut(RegionId hop, Queue& queue, std::uint64_t max_bytes, In
       out.chunk.set_onward(entry.onward);
     }
   }
+  if (item.priority == wire::CATCH_UP)
+    turns_.OnSent(item.order, out.chunk.header().size() + out.body.size());
   entry.sent_bytes += out.body.size();
   queue.bytes -= out.body.size();
   if (out.body.size() < rest.size()) return out;
@@ -188,7 +205,7 @@ Outgoing PeerOutbox::Cut(RegionId hop, Queue& queue, std::uint64_t max_bytes, In
     departed_.emplace_back(until, KeyOf(item));
   }
   queue.bytes -= Weight(entry);
-  queue.entries.erase(queue.entries.begin());
+  queue.entries.erase(first);
   return out;
 }
 

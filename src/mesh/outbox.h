@@ -12,6 +12,7 @@
 #include "base/time.h"
 #include "mesh/item.h"
 #include "mesh/routes.h"
+#include "mesh/turns.h"
 
 namespace headwater {
 
@@ -27,8 +28,8 @@ struct Outgoing {
   ByteView body;
 };
 
-// Messages go first. Then kCatchUp gets its reserved share, and in a lane the lowest order goes
-// first among the neighbours that have room.
+// Messages go first. Then kCatchUp gets its reserved share, in which the cargoes take turns.
+// Otherwise the lowest order goes first among the neighbours that have room.
 class PeerOutbox {
  public:
   // The most bytes of body that a neighbour takes now, in a small message or in a bulk chunk. A
@@ -66,8 +67,9 @@ class PeerOutbox {
     std::uint32_t onward = 0;            // As in Relays, for the neighbour that it is queued for.
   };
   using Position = std::pair<std::uint64_t, std::uint64_t>;  // Order, then the item's number.
+  using Entries = std::map<Position, Entry>;
   struct Queue {
-    std::map<Position, Entry> entries;
+    Entries entries;
     std::uint64_t bytes = 0;
   };
   using Key = std::tuple<RegionId, RegionId, std::string>;
@@ -88,6 +90,8 @@ class PeerOutbox {
                                                   const std::function<bool(const Entry&)>& wanted);
   void Forget(const Item& item);
   std::optional<Outgoing> NextOf(wire::Priority priority, const Room& room, Instant now);
+  [[nodiscard]] bool GoesBefore(Position one, Position other) const;
+  Entries::iterator FirstIn(Queue& queue) const;
   Outgoing Cut(RegionId hop, Queue& queue, std::uint64_t max_bytes, Instant now);
 
   RegionId self_;
@@ -99,6 +103,7 @@ class PeerOutbox {
   std::uint64_t items_ = 0;
   std::size_t relay_turn_ = 0;
   double catch_up_due_bytes_ = 0;
+  Turns turns_;
 };
 
 }  // namespace headwater

@@ -177,7 +177,7 @@ void SimWan::SendNext() {
   const auto full = [&](RegionId to) { return received_at(to) > now + kMostOnItsWay; };
   const auto next = std::ranges::min_element(queue_, {}, [&](const auto& queued) {
     return std::tuple(full(queued.first), (queued.second.lane == Lane::kCatchUp) != catch_up_turn,
-                      queued.second.order);
+                      turns_.Lead(queued.second.order), queued.second.order);
   });
   const RegionId to = next->first;
   if (full(to)) {
@@ -188,6 +188,7 @@ void SimWan::SendNext() {
   queue_.erase(next);
   TraceSend<proto::ParcelHeader>(place_.world, place_.host, to, parcel.header);
   const auto bytes = static_cast<double>(parcel.header.size() + parcel.body->size());
+  if (parcel.lane == Lane::kCatchUp) turns_.OnSent(parcel.order, static_cast<std::uint64_t>(bytes));
   const Duration sending = FromSeconds(bytes / RateOf(place_.region()));
   received_at(to) = std::max(received_at(to), now) + FromSeconds(bytes / RateOf(to));
   place_.After(std::max(sending, received_at(to) - now), [this, to, parcel](WanProcess&) {

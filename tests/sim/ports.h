@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "global/stripe/jobs.h"
+#include "mesh/turns.h"
 #include "mesh/wan.h"
 #include "sim/world.h"
 
@@ -86,6 +87,7 @@ class SimWan : public Wan {
 
   Place place_;
   std::deque<std::pair<RegionId, Parcel>> queue_;
+  Turns turns_;
   bool sending_ = false;
 };
 

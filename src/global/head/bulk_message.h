@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/manifest_bytes.h"
+#include "mesh/turns.h"
 #include "mesh/wan.h"
 #include "proto/global.pb.h"
 
@@ -15,10 +16,11 @@ inline Parcel BulkParcel(const proto::HubMessage& message) {
   header.set_shard(static_cast<std::uint32_t>(entries.manifests().empty()
                                                   ? entries.stored_from()
                                                   : ManifestOf(entries.manifests(0)).index()));
-  return {.header = header.SerializeAsString(),
-          .body = MakeBlob(CopyBytes(AsBytes(message.SerializeAsString()))),
-          .lane = Lane::kCatchUp,
-          .order = entries.stored_from() == 0 ? 0 : UINT64_MAX};
+  return {
+      .header = header.SerializeAsString(),
+      .body = MakeBlob(CopyBytes(AsBytes(message.SerializeAsString()))),
+      .lane = Lane::kCatchUp,
+      .order = FirstOrderOf(entries.stored_from() == 0 ? Cargo::kNewEntries : Cargo::kOldEntries)};
 }
 
 // Whether the parcel's body is a HubMessage.

@@ -7,6 +7,7 @@
 #include "base/digest.h"
 #include "base/parallel.h"
 #include "global/stripe/sketch.h"
+#include "mesh/turns.h"
 #include "numeric/kernels.h"
 
 namespace headwater {
@@ -188,7 +189,8 @@ void SketchSource::Answer(RegionId to, Peer& peer, const proto::OuterRule& rule)
           proto::ParcelHeader header;
           *header.mutable_sketch() = frame.header;
           header.set_shard(shard);
-          parcels[index] = {header.SerializeAsString(), frame.body, Lane::kCatchUp};
+          parcels[index] = {header.SerializeAsString(), frame.body, Lane::kCatchUp,
+                            FirstOrderOf(Cargo::kSketches)};
         });
         return parcels;
       },
