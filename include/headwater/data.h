@@ -75,6 +75,7 @@ enum class Supply {
   // have taken. Then call Step(0) and ask again, some ten times a second.
   kEnding,
   // Acknowledged versions hold every pass of every set that has a weight, but for failed samples.
+  // A sampler also says this once it is closed, or its site has left.
   kDone,
 };
 

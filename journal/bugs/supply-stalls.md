@@ -19,12 +19,9 @@
 
 ## Open
 
-The tests that are expected to fail are in `tests/data/known_bugs_test.cc`, `tests/python/test_known_bugs_of_data.py` and `tests/python/pytorch/test_known_bugs_of_trainer_data.py`.
+The tests that are expected to fail are in `tests/python/test_known_bugs_of_data.py` and `tests/python/pytorch/test_known_bugs_of_trainer_data.py`.
 
 | How it showed | Cause | Left to try |
 |---|---|---|
 | Uneven Trainers ended a fifth short of a single pass | The callback follows only steps | Follow samples |
-| A site hung after 2,200 sets, and lost a restarted hub after 600 | Finished sets stay in its claim | Leave them out |
-| A mixture of 300 sets dropped its hub twice a second | The site answers each allotment with a whole claim | Queue at most one heartbeat |
-| 100 sets, or 50,000 scattered bars, stopped versions on thin links | Reports are paced by their count, whatever their size | Bound each report, and leave out bars that the ledger has |
 | A site trains on in a file that has been barred | A bar reaches only unused places | End the file on all ranks |

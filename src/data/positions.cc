@@ -8,6 +8,39 @@
 #include "data/order.h"
 
 namespace headwater::data {
+namespace {
+
+// These two are for the part of a set that a restore can change.
+proto::DataState::Set PlacesOf(const SetPositions& set) {
+  proto::DataState::Set stored;
+  *stored.mutable_free() = Encode(set.free);
+  for (const auto& [region, places] : set.leases) {
+    proto::DataLease& lease = *stored.add_leases();
+    lease.set_region(region);
+    *lease.mutable_places() = Encode(places);
+  }
+  *stored.mutable_skipped() = Encode(set.skipped);
+  stored.set_repeats(set.repeats);
+  *stored.mutable_failed() = Encode(set.failed);
+  *stored.mutable_readings() = set.readings.State();
+  return stored;
+}
+
+void TakePlaces(const proto::DataState::Set& stored, SetPositions& set) {
+  set.free = Ranges(stored.free());
+  set.leases.clear();
+  for (const proto::DataLease& lease : stored.leases()) {
+    Ranges places(lease.places());
+    if (!places.empty()) set.leases[lease.region()] = std::move(places);
+  }
+  set.skipped = Ranges(stored.skipped());
+  set.repeats = stored.repeats();
+  set.failed = Ranges(stored.failed());
+  set.readings = {};
+  set.readings.Follow(stored.readings(), {});
+}
+
+}  // namespace
 
 const Ranges& SetPositions::LeaseOf(std::uint32_t region) const {
   static const Ranges kNone;
@@ -43,10 +76,9 @@ Ranges SetPositions::EndLease(std::uint32_t region, const Ranges& places) {
 void Positions::Follow(const proto::Manifest& manifest, const OnDone& on_done) {
   const proto::DataEntry& entry = manifest.data();
   index_ = manifest.index();
-  if (entry.has_whole()) {
-    Replace(entry.whole());
-    whole_at_ = index_;
-  }
+  if (entry.has_whole()) Replace(entry.whole());
+  if (entry.has_whole() || !entry.slice().empty()) whole_at_ = index_;
+  for (const proto::DataState::Set& stored : entry.restored()) TakeRestored(stored);
   for (const proto::Judgement& judgement : manifest.judgements()) {
     for (const proto::DataDone& done : SplitFronts(judgement.samples())) {
       const Ranges places = Finish(judgement.delta().region(), done);
@@ -167,38 +199,40 @@ void Positions::Lease(const proto::DataLease& lease) {
   if (!places.empty()) set.leases[lease.region()].Add(places);
 }
 
-void Positions::Restore(const Positions& then) {
-  for (std::size_t number = 0; number < sets_.size(); ++number) {
-    SetPositions& set = sets_[number];
-    const bool was_known = number < then.sets_.size();
-    set.repeats = was_known ? then.sets_[number].repeats : 0;
-    set.readings = was_known ? then.sets_[number].readings : Readings();
-    set.failed = {};
-    set.free = Ranges(Span{0, set.end()});
-    if (was_known) set.free.Remove(then.sets_[number].Done());
-    set.skipped = set.free.Take(set.barred_places);
-    for (auto& [region, lease] : set.leases) lease = set.free.Take(lease);
-    std::erase_if(set.leases, [](const auto& lease) { return lease.second.empty(); });
+Positions::Restored Positions::Restore(const Positions& then) {
+  Restored changes;
+  for (std::uint32_t number = 0; number < sets_.size(); ++number) {
+    const SetPositions& set = sets_[number];
+    SetPositions next{.free = Ranges(Span{0, set.end()})};
+    if (number < then.sets_.size()) {
+      next.repeats = then.sets_[number].repeats;
+      next.readings = then.sets_[number].readings;
+      next.free.Remove(then.sets_[number].Done());
+    }
+    for (const auto& [region, lease] : set.leases) next.leases[region] = next.free.Take(lease);
+    proto::DataState::Set stored = PlacesOf(next);
+    stored.set_number(number);
+    const std::string before = PlacesOf(set).SerializeAsString();
+    TakeRestored(stored);
+    if (PlacesOf(set).SerializeAsString() != before) changes.Add(std::move(stored));
   }
+  return changes;
+}
+
+void Positions::TakeRestored(const proto::DataState::Set& stored) {
+  if (stored.number() >= sets_.size()) return;
+  SetPositions& set = sets_[stored.number()];
+  TakePlaces(stored, set);
+  set.skipped = set.free.Take(set.barred_places);
 }
 
 proto::DataState Positions::State() const {
   proto::DataState state;
   for (const SetPositions& set : sets_) {
-    proto::DataState::Set& stored = *state.add_sets();
+    proto::DataState::Set& stored = *state.add_sets() = PlacesOf(set);
     *stored.mutable_set() = set.spec;
-    *stored.mutable_free() = Encode(set.free);
-    for (const auto& [region, places] : set.leases) {
-      proto::DataLease& lease = *stored.add_leases();
-      lease.set_region(region);
-      *lease.mutable_places() = Encode(places);
-    }
-    *stored.mutable_skipped() = Encode(set.skipped);
     *stored.mutable_barred()->mutable_places() = Encode(set.barred_places);
     *stored.mutable_barred()->mutable_samples() = Encode(set.barred_samples);
-    stored.set_repeats(set.repeats);
-    *stored.mutable_failed() = Encode(set.failed);
-    *stored.mutable_readings() = set.readings.State();
   }
   return state;
 }
@@ -210,17 +244,9 @@ void Positions::Replace(const proto::DataState& state) {
     if (!CheckSet(stored.set()).ok()) break;
     numbers_.emplace(stored.set().key(), sets_.size());
     sets_.push_back({.spec = stored.set(),
-                     .free = Ranges(stored.free()),
-                     .skipped = Ranges(stored.skipped()),
                      .barred_places = Ranges(stored.barred().places()),
-                     .barred_samples = Ranges(stored.barred().samples()),
-                     .repeats = stored.repeats(),
-                     .failed = Ranges(stored.failed())});
-    sets_.back().readings.Follow(stored.readings(), {});
-    for (const proto::DataLease& lease : stored.leases()) {
-      Ranges places(lease.places());
-      if (!places.empty()) sets_.back().leases[lease.region()] = std::move(places);
-    }
+                     .barred_samples = Ranges(stored.barred().samples())});
+    TakePlaces(stored, sets_.back());
   }
 }
 

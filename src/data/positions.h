@@ -15,7 +15,9 @@
 namespace headwater::data {
 
 inline constexpr std::size_t kMostSets = 4096;
-// Once a run has a set, one of any so many manifests in a row has the whole state.
+// Of all bars together. With more, the state might not fit in a frame.
+inline constexpr std::size_t kMostBarredRanges = 500'000;
+// Once a run has a set, one of any so many manifests in a row has the whole state or a slice of it.
 inline constexpr std::uint64_t kWholeEvery = 128;
 
 struct SetPositions {
@@ -50,6 +52,7 @@ class Positions {
  public:
   using OnDone =
       std::function<void(const proto::Judgement&, const proto::DataDone&, const Ranges& places)>;
+  using Restored = google::protobuf::RepeatedPtrField<proto::DataState::Set>;
 
   Positions() = default;
   explicit Positions(const proto::DataState& state) { Replace(state); }
@@ -68,20 +71,21 @@ class Positions {
   bool Return(const proto::DataLease& lease);
   void Lease(const proto::DataLease& lease);
   // Exactly those places are done that were done `then`, and none has failed. Bars stay, and so do
-  // the other leases.
-  void Restore(const Positions& then);
+  // the other leases. Returns the changes, as in proto::DataEntry.
+  Restored Restore(const Positions& then);
 
   [[nodiscard]] proto::DataState State() const;
   [[nodiscard]] const std::vector<SetPositions>& sets() const { return sets_; }
   [[nodiscard]] std::optional<std::uint32_t> NumberOf(std::uint64_t key) const;
   // Null if no set has the same data as this one, but for rounding.
   [[nodiscard]] const proto::DataSet* Alike(const proto::DataSet& spec) const;
-  // Of the last manifest that it has followed, and the last with the whole state.
+  // Of the last manifest that it has followed, and the last with the whole state or a slice.
   [[nodiscard]] std::uint64_t index() const { return index_; }
   [[nodiscard]] std::uint64_t whole_at() const { return whole_at_; }
 
  private:
   void Replace(const proto::DataState& state);
+  void TakeRestored(const proto::DataState::Set& stored);
   Ranges Finish(std::uint32_t region, const proto::DataDone& done);
 
   std::vector<SetPositions> sets_;

@@ -61,6 +61,18 @@ void Ranges::Add(Span span) {
 }
 
 void Ranges::Add(const Ranges& other) {
+  constexpr std::size_t kMostInsertions = 32;
+  // Each insertion moves all later spans.
+  if (other.size() > kMostInsertions) {
+    Spans all;
+    std::ranges::merge(spans_, other, std::back_inserter(all), {}, &Span::first, &Span::first);
+    spans_.clear();
+    for (const Span& span : all) {
+      if (spans_.empty() || span.first > spans_.back().end) spans_.push_back(span);
+      spans_.back().end = std::max(spans_.back().end, span.end);
+    }
+    return;
+  }
   for (const Span& span : other) Add(span);
 }
 

@@ -53,12 +53,24 @@ Result<proto::DataAnswer> RowsOf(const Ledger& ledger, VersionNumber first, Vers
 
 Result<data::Positions> PositionsAt(const Ledger& ledger, LedgerIndex index) {
   std::deque<proto::Manifest> manifests;
-  for (std::uint64_t at = index; at > 0 && manifests.size() < data::kWholeEvery; --at) {
+  data::Positions positions;
+  std::deque<std::string_view> slices;
+  for (std::uint64_t at = index, plain = 0; at > 0 && plain < data::kWholeEvery; --at) {
     Result<proto::Manifest> manifest = ledger.Read(at);
     HW_TRY(manifest);
-    if (manifests.emplace_front(*std::move(manifest)).data().has_whole()) break;
+    const proto::DataEntry& entry = manifests.emplace_front(*std::move(manifest)).data();
+    if (entry.has_whole()) break;
+    plain = entry.slice().empty() ? plain + 1 : 0;
+    if (slices.empty() && !entry.ends_slices()) continue;
+    slices.emplace_front(entry.slice());
+    if (!entry.begins_slices()) continue;
+    proto::DataState state;
+    if (!state.ParseFromString(fmt::to_string(fmt::join(slices, ""))))
+      return Error{ErrorCode::kCorrupt,
+                   fmt::format("the data's state from entry {} is malformed", at)};
+    positions = data::Positions(state);
+    break;
   }
-  data::Positions positions;
   for (const proto::Manifest& manifest : manifests) positions.Follow(manifest);
   return positions;
 }
@@ -75,8 +87,8 @@ Result<proto::DataAnswer> AnswerOf(const Ledger& ledger, const proto::DataQuery&
                  fmt::format("version {} comes after version {}", query.first_version(), last)};
   }
   if (query.has_first_version()) return RowsOf(ledger, query.first_version(), last);
-  const Result<data::Positions> positions = PositionsAt(
-      ledger, query.has_last_version() ? ledger.IndexOf(last) : LedgerIndex(ledger.size()));
+  const Result<data::Positions> positions =
+      query.has_last_version() ? PositionsAt(ledger, ledger.IndexOf(last)) : ledger.positions();
   HW_TRY(positions);
   proto::DataAnswer answer;
   *answer.mutable_state() = positions->State();

@@ -6,8 +6,8 @@
 
 namespace headwater {
 
-// After the manifest at `index`, which may be 0. It reads at most data::kWholeEvery manifests, and
-// fails as Ledger::Read does.
+// After the manifest at `index`, which may be 0. It reads back to the last whole state, and fails
+// as Ledger::Read does.
 Result<data::Positions> PositionsAt(const Ledger& ledger, LedgerIndex index);
 
 // Requires a version. It ignores `bar`.

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/convert.h"
+#include "global/leader/data_share.h"
 
 namespace headwater {
 namespace {
@@ -15,6 +16,7 @@ ClusterConfig ConfigOf(const LeasedRun::Shape& shape) {
   config.silence = std::max(config.silence, FromSeconds(10 * shape.tick_s));
   for (std::uint32_t region = 0; region < shape.regions; ++region) {
     config.regions.push_back({.name = std::to_string(region), .replica = region == 0});
+    config.regions.back().budget_mbit_s = shape.budget_mbit_s;
   }
   return config;
 }
@@ -69,7 +71,8 @@ void LeasedRun::Redial(Site& site) {
 }
 
 void LeasedRun::ChangeLeader() {
-  lessor_ = std::make_unique<Lessor>(ledger_, roster_, config_.silence);
+  lessor_ = std::make_unique<Lessor>(config_, ledger_, roster_);
+  ++ballot_;
 }
 
 void LeasedRun::RestartHub(std::uint32_t region) {
@@ -126,7 +129,9 @@ void LeasedRun::Tick() {
     Hub& hub = hubs_[site.region];
     regional::RankEntry& rank = *hub.roster->places().at(site.connection).rank;
     rank.attached = site.is_seated;
-    hub.subleases->OnClaim(rank, site.stock.Claim().value(), site.trained > 0 ? site.step_s : 0);
+    const proto::DataClaim claim = site.stock.Claim().value();
+    on_message(claim);
+    hub.subleases->OnClaim(rank, claim, site.trained > 0 ? site.step_s : 0);
   }
   std::optional<proto::Manifest> manifest;
   const bool makes_version = now_ >= version_at_;
@@ -142,14 +147,18 @@ void LeasedRun::Tick() {
     if (hub.is_cut) continue;
     proto::Report report;
     report.set_nonce(hub.nonce);
-    report.set_serial(++hub.reports);
+    report.set_ballot(ballot_);
     report.set_voting(true);
     report.set_resting(hub.is_drained);
     report.set_bytes_per_s(1);
     report.set_regions(shape_.regions);
     if (hub.subleases->demand()) *report.mutable_demand() = *hub.subleases->demand();
     for (const proto::DataBar& bar : bars_) *report.mutable_demand()->add_bars() = bar;
-    roster_.Take(region, report, now_);
+    if (hub.pacer.Admit(report, /*votes=*/true, DataBytesPerS(config_), now_) &&
+        lets_through(report)) {
+      lessor_->OnReport(region, report);
+      roster_.Take(region, report, now_);
+    }
     if (!hub.granted) {
       if (!manifest) manifest.emplace();
       proto::Grant& grant = *manifest->add_grants();
@@ -170,6 +179,7 @@ void LeasedRun::Tick() {
     if (hub.is_cut) continue;
     proto::Agenda agenda;
     lessor_->AddRecalls(region, agenda);
+    on_message(agenda);
     hub.run.recalls = std::make_shared<std::vector<proto::DataRecall>>(agenda.recalls().begin(),
                                                                        agenda.recalls().end());
     hub.run.positions = positions_;
@@ -306,6 +316,7 @@ void LeasedRun::Choose(std::optional<proto::Manifest> manifest) {
   manifest->set_index(ledger_.size() + 1);
   *manifest->mutable_parent() = ToProto(ledger_.head());
   ledger_.Append(*manifest);
+  on_message(manifest->data());
   auto next = std::make_shared<data::Positions>(*positions_);
   next->Follow(*manifest);
   positions_ = std::move(next);

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "client/site/mixture.h"
+#include "global/head/report_pacer.h"
 #include "global/leader/lessor.h"
 #include "region/head/subleases.h"
 #include "work/tally.h"
@@ -23,6 +24,7 @@ class LeasedRun {
     double tick_s = 0.1;
     double period_s = 1;      // Of versions.
     bool keeps_marks = true;  // And the old manifests.
+    double budget_mbit_s = 0;
   };
   // One row of a sample. Only a stream's files have several.
   struct Row : DataSample {
@@ -95,6 +97,10 @@ class LeasedRun {
   [[nodiscard]] std::uint64_t ledger_bytes() const { return ledger_bytes_; }
   [[nodiscard]] std::uint64_t plain_bytes() const { return plain_bytes_; }
 
+  // They see each message. A report is lost unless it is let through.
+  std::function<bool(const proto::Report&)> lets_through = [](const auto&) { return true; };
+  std::function<void(const google::protobuf::MessageLite&)> on_message = [](const auto&) {};
+
  private:
   struct Delta {
     proto::Judgement judgement;
@@ -106,7 +112,7 @@ class LeasedRun {
     bool is_refused = false;
     bool is_drained = false;
     bool granted = false;
-    std::uint64_t reports = 0;
+    ReportPacer pacer;
     RunView run;
     std::unique_ptr<regional::Roster> roster;
     std::unique_ptr<regional::Subleases> subleases;
@@ -131,6 +137,7 @@ class LeasedRun {
   Ledger ledger_;
   std::shared_ptr<const data::Positions> positions_ = std::make_shared<data::Positions>();
   HubRoster roster_{config_, now_};
+  std::uint64_t ballot_ = 0;
   Arrears arrears_;
   std::unique_ptr<Lessor> lessor_;
   std::deque<Hub> hubs_;

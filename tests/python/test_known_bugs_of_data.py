@@ -1,13 +1,12 @@
 """Open bugs of loops that take the run's data."""
 
-import signal
-from contextlib import closing, suppress
+from contextlib import suppress
 from itertools import islice
 
 from command import output
 from headwater import Data
 from known_bug import known_bug
-from local_run import PATIENCE_S, LocalRun, step_until
+from local_run import step_until
 from tally import StillWaitsError, Tally, after_each_wait
 
 
@@ -38,32 +37,6 @@ def test_a_new_stream_has_the_rows_of_its_functions_new_arguments(plain_run):
         tally.train(islice(tally.site.stream(Data("files", 1), lambda _, x=row: [x] * 8, 1), 1))
     with known_bug("it looks like a new seed for each epoch"):
         assert tally.trained == [0, 1]
-
-
-def test_a_site_with_hundreds_of_sets_keeps_its_hub(tmp_path, caplog):
-    """Each allotment queues a whole claim, which a quick hub may keep up with. So does each opening
-    of a set, and no socket holds thousands of claims while the hub is paused."""
-
-    def has_overflowed():
-        return "the hub has stopped reading" in caplog.text
-
-    def reopen_and_step():
-        for _ in range(10):
-            tally.site.batches(sets[0], 1).close()
-        tally.train([[0]])
-
-    run = LocalRun(tmp_path / "run", LocalRun.PREDICTABLE, regions=["north"], silence_s=PATIENCE_S)
-    with run.served_apart() as hubs:
-        tally = Tally(run, 1)
-        sets = [Data(f"language {number}", 10**6) for number in range(512)]
-        with closing(tally.site.batches(sets, 1024)):
-            hubs["north"].send_signal(signal.SIGSTOP)
-            try:
-                step_until(lambda: has_overflowed() or len(tally.trained) > 1000, reopen_and_step)
-            finally:
-                hubs["north"].send_signal(signal.SIGCONT)
-    with known_bug("it queues a whole claim for each change of one set"):
-        assert not has_overflowed()
 
 
 def test_a_bar_ends_a_file_that_a_site_has_open(plain_run):

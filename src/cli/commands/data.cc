@@ -1,5 +1,6 @@
 // `headwater data` and `headwater data skip`.
 #include <charconv>
+#include <list>
 #include <thread>
 
 #include "base/try.h"
@@ -15,6 +16,7 @@ namespace {
 constexpr Duration kPoll = std::chrono::milliseconds(100);
 // So many fit in a question, whatever their numbers.
 constexpr std::size_t kRangesAtOnce = 200;
+constexpr std::size_t kQuestionsAtOnce = 32;
 // Repeats that are in no pass lie scattered in a pass, and the ledger keeps a range for each.
 constexpr std::uint64_t kMostScattered = 4096;
 
@@ -139,28 +141,37 @@ Result<data::Span> SamplesIn(const std::string& word, std::uint64_t size) {
 }
 
 // Repeats the request until the ledger has it all.
-Status Bar(Desk& desk, std::uint32_t set, data::Ranges left, bool by_index, double wait_s) {
+Status Bar(Desk& desk, std::uint32_t set, const data::Ranges& all, bool by_index, double wait_s) {
+  const data::Spans spans(all.begin(), all.end());
+  std::list<std::span<const data::Span>> parts;
+  for (std::size_t at = 0; at < spans.size(); at += kRangesAtOnce)
+    parts.push_back(std::span(spans).subspan(at, std::min(kRangesAtOnce, spans.size() - at)));
+  std::uint64_t left = all.count();
   Instant deadline = Clock::now() + FromSeconds(wait_s);
   while (true) {
-    const data::Spans spans(left.begin(), left.end());
-    for (std::size_t at = 0; at < spans.size(); at += kRangesAtOnce) {
+    auto part = parts.begin();
+    for (std::size_t open = 0; open < kQuestionsAtOnce && part != parts.end();) {
       proto::DataQuery query;
       proto::DataBar& bar = *query.mutable_bar();
       bar.set_set(set);
-      *(by_index ? bar.mutable_samples() : bar.mutable_places()) =
-          data::Encode(std::span(spans).subspan(at, std::min(kRangesAtOnce, spans.size() - at)));
+      *(by_index ? bar.mutable_samples() : bar.mutable_places()) = data::Encode(*part);
       const auto answer = desk.Ask(query);
       HW_TRY(answer);
-      const data::SetPositions now = data::Positions(answer->state()).sets().at(set);
-      left.Remove(by_index ? now.barred_samples : now.barred_places);
+      if (answer->is_barred()) {
+        left -= data::CountOf(*part);
+        part = parts.erase(part);
+        deadline = Clock::now() + FromSeconds(wait_s);
+      } else {
+        ++part;
+        ++open;
+      }
     }
-    if (left.empty()) return {};
-    if (left.count() < data::CountOf(spans)) deadline = Clock::now() + FromSeconds(wait_s);
+    if (parts.empty()) return {};
     if (Clock::now() > deadline) {
       return Error{ErrorCode::kUnavailable,
                    fmt::format("{} samples aren't barred in time, though they still may be; see "
                                "`headwater status`, and run this command again",
-                               left.count())};
+                               left)};
     }
     std::this_thread::sleep_for(kPoll);
   }

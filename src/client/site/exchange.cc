@@ -105,10 +105,7 @@ Exchange::ClaimIfDue::~ClaimIfDue() {
 }
 
 void Exchange::SendHeartbeat() {
-  if (!welcomed_) return;
-  proto::FromSite frame;
-  *frame.mutable_heartbeat() = Heartbeat();
-  link_.Send(std::move(frame));
+  if (welcomed_) link_.SendHeartbeat();
 }
 
 void Exchange::AnnounceLeaving() {

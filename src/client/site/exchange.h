@@ -48,6 +48,13 @@ class Exchange final : private HubLink::Handler {
     const ClaimIfDue afterwards{*this};
     return change(session_.stock(), session_.progress().steps);
   }
+  // Only inside WithStock. Other threads, and so the heartbeats, go on meanwhile.
+  void Unlocked(const std::function<void()>& work) {
+    mutex_.unlock();
+    const std::unique_ptr<std::mutex, void (*)(std::mutex*)> afterwards(
+        &mutex_, [](std::mutex* mutex) { mutex->lock(); });
+    work();
+  }
   // Returns when the view may have changed, or after a tenth of a second.
   void WaitForNews();
 

@@ -53,6 +53,11 @@ class HubConnection::Lane final : public FrameLoop<proto::ToSite, proto::FromSit
     Bound();
   }
 
+  void SendHeartbeat() {
+    owes_heartbeat_ = true;
+    Wake();
+  }
+
   void Send(const std::shared_ptr<Upload>& upload, std::optional<Range> only = std::nullopt) {
     const CodedVector& codes = *upload->vector;
     const Range runs = only.value_or(codes.RunsIn(hub_->handler_.parts().values[part_]));
@@ -107,6 +112,12 @@ class HubConnection::Lane final : public FrameLoop<proto::ToSite, proto::FromSit
   }
 
   void OnIdle() override {
+    if (std::exchange(owes_heartbeat_, false)) {
+      proto::FromSite frame;
+      *frame.mutable_heartbeat() = part_ == 0 ? hub_->handler_.Heartbeat() : proto::Heartbeat();
+      owes_heartbeat_ = frame.heartbeat().claim().more();
+      Queue({std::move(frame)});
+    }
     if (uploads_.empty()) return;
     UploadPart& next = uploads_.front();
     Frame frame{.owner = next.upload};
@@ -132,11 +143,9 @@ class HubConnection::Lane final : public FrameLoop<proto::ToSite, proto::FromSit
       hub_->End({ErrorCode::kUnavailable, "the hub has gone silent"});
     } else if (std::min(awake() - idle_at_, quiet_for()) > kStallSilences * hub_->silence_) {
       Close({ErrorCode::kUnavailable, "its part of a model has stalled"});
-    } else if (part_ == 0 ? queued() <= 1
-                          : !StillUploads() && queued() == 0 && silent_for() > hub_->silence_ / 4) {
-      proto::FromSite frame;
-      *frame.mutable_heartbeat() = part_ == 0 ? hub_->handler_.Heartbeat() : proto::Heartbeat();
-      Send(std::move(frame));
+    } else if (part_ == 0 ||
+               (!StillUploads() && queued() == 0 && silent_for() > hub_->silence_ / 4)) {
+      SendHeartbeat();
     }
   }
 
@@ -145,6 +154,7 @@ class HubConnection::Lane final : public FrameLoop<proto::ToSite, proto::FromSit
   const std::shared_ptr<HubConnection> hub_;
   const std::size_t part_;
   std::deque<UploadPart> uploads_;
+  bool owes_heartbeat_ = false;
   int descriptor_ = -1;
   std::optional<Duration> busy_before_;  // As in Sending, until the last upload has been timed.
   Duration idle_at_{};                   // When it last owed no part of a model.
@@ -177,6 +187,10 @@ void HubConnection::End(Error reason) {
 
 void HubConnection::Send(proto::FromSite frame) {
   if (!ended_) lanes_.front()->Send(std::move(frame));
+}
+
+void HubConnection::SendHeartbeat() {
+  if (!ended_) lanes_.front()->SendHeartbeat();
 }
 
 void HubConnection::SendChunks(std::shared_ptr<const CodedVector> vector) {

@@ -45,6 +45,8 @@ class HubConnection : public std::enable_shared_from_this<HubConnection> {
 
   // Frames go ahead of chunks that are waiting.
   void Send(proto::FromSite frame);
+  // It is made when its turn comes, so many calls send only one.
+  void SendHeartbeat();
   // All the parts go at once.
   void SendChunks(std::shared_ptr<const CodedVector> vector);
   // Some runs of one part, as a stripe has asked for. The parts of one vector count as one upload.

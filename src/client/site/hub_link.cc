@@ -72,6 +72,10 @@ void HubLink::Send(proto::FromSite frame) {
   if (connection_) connection_->Send(std::move(frame));
 }
 
+void HubLink::SendHeartbeat() {
+  if (connection_) connection_->SendHeartbeat();
+}
+
 void HubLink::SendChunks(std::shared_ptr<const CodedVector> vector) {
   if (connection_) connection_->SendChunks(std::move(vector));
 }

@@ -36,6 +36,7 @@ class HubLink {
 
   // These do nothing while there is no connection.
   void Send(proto::FromSite frame);
+  void SendHeartbeat();
   void SendChunks(std::shared_ptr<const CodedVector> vector);
   void SendPart(std::size_t part, std::shared_ptr<const CodedVector> vector, const Range& runs);
   void WakeReaders();

@@ -16,7 +16,7 @@ using Outlook = Stock::Outlook;
 
 // A set is leased for the weight that it will have so many steps later, if that is more.
 constexpr double kStepsAhead = 1000;
-// A rank's claim on them must fit in a frame.
+// Each costs every update and every version some bytes.
 constexpr std::size_t kMostMixed = 512;
 constexpr double kLargestWeight = 1e100;
 
@@ -162,24 +162,25 @@ Result<bool> Mixture::IsReady(Stock& stock, double steps) {
   return Covers(stock, Plan(stock, steps));
 }
 
-Batch Mixture::Take(Stock& stock, double steps) {
+Batch Mixture::Take(Stock& stock, double steps, const Stock::Aside& aside) {
   Batch batch;
-  if (closed_) return batch;
+  if (closed_ || !stock.is_open(parts_.front().key)) return {.supply = Supply::kDone};
   Adopt(stock);
   const std::vector<Quota> quotas = Plan(stock, steps);
   if (!Covers(stock, quotas)) return batch;
   std::vector<double> added;
   for (std::uint32_t at = 0; at < parts_.size(); ++at) {
-    stock.Draw(parts_[at].key, at, quotas[at].samples, batch);
+    stock.Draw(parts_[at].key, at, quotas[at].samples, batch, aside);
     added.push_back(quotas[at].owed - std::exchange(parts_[at].owed, quotas[at].owed));
   }
   for (std::uint32_t at = 0; at < parts_.size() && batch.samples.size() < batch_; ++at) {
-    if (quotas[at].gives) stock.Draw(parts_[at].key, at, batch_ - batch.samples.size(), batch);
+    if (quotas[at].gives)
+      stock.Draw(parts_[at].key, at, batch_ - batch.samples.size(), batch, aside);
   }
   if (batch.id != 0) {
     batch.supply = Supply::kReady;
     if (const std::uint32_t at = batch.samples.front().set; batch.samples.size() < least_)
-      stock.Draw(parts_[at].key, at, least_ - batch.samples.size(), batch, /*fills=*/true);
+      stock.Draw(parts_[at].key, at, least_ - batch.samples.size(), batch, aside, /*fills=*/true);
     std::erase_if(taken_, [&](const auto& each) { return !stock.has_batch(each.first); });
     taken_[batch.id] = std::move(added);
     stock.Mix(batch.id, Keys());

@@ -18,7 +18,7 @@ class Mixture {
   // Whether Take would not wait for the network. Fails if the run refuses one of the sets.
   Result<bool> IsReady(Stock& stock, double steps);
   // As in Sampler.
-  Batch Take(Stock& stock, double steps);
+  Batch Take(Stock& stock, double steps, const Stock::Aside& aside = {});
   void GiveBack(Stock& stock, std::uint64_t batch);
   void Close(Stock& stock);
   [[nodiscard]] std::vector<std::uint64_t> PassesDone(const Stock& stock) const;

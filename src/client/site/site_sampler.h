@@ -1,6 +1,8 @@
 // A Sampler: a Mixture over the stock in a site's session, under that session's lock.
 #pragma once
 
+#include <functional>
+#include <mutex>
 #include <utility>
 
 #include "client/site/exchange.h"
@@ -20,8 +22,10 @@ class SiteSampler final : public Sampler {
 
   // Nothing is on its way to a site that is refused. The loop's next Step tells it why.
   Batch Take() override {
-    Batch batch = exchange_.WithStock(
-        [this](Stock& stock, double steps) { return mixture_.Take(stock, steps); });
+    const std::scoped_lock lock(taking_);
+    Batch batch = exchange_.WithStock([this](Stock& stock, double steps) {
+      return mixture_.Take(stock, steps, std::bind_front(&Exchange::Unlocked, &exchange_));
+    });
     if (batch.supply == Supply::kWait && refusal()) batch.supply = Supply::kEnding;
     return batch;
   }
@@ -43,6 +47,7 @@ class SiteSampler final : public Sampler {
   }
 
   void GiveBack(std::uint64_t batch) override {
+    const std::scoped_lock lock(taking_);
     exchange_.WithStock([&](Stock& stock, double) { mixture_.GiveBack(stock, batch); });
   }
 
@@ -55,6 +60,7 @@ class SiteSampler final : public Sampler {
   }
 
   void Close() override {
+    const std::scoped_lock lock(taking_);
     exchange_.WithStock([this](Stock& stock, double) { mixture_.Close(stock); });
   }
 
@@ -71,6 +77,7 @@ class SiteSampler final : public Sampler {
 
  private:
   Exchange& exchange_;
+  std::mutex taking_;  // A large Take lets go of the session's lock.
   Mixture mixture_;
 };
 

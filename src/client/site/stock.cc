@@ -20,6 +20,9 @@ constexpr std::size_t kMostUpdates = 64;
 constexpr std::uint64_t kMostEarlyTries = 32;
 constexpr std::size_t kMostWarnings = 100;  // For a loop that never takes them.
 
+constexpr std::size_t kMostClaimBytes = std::size_t{64} << 10;
+// Finding so many samples takes some milliseconds.
+constexpr std::uint64_t kMostDrawnInOneGo = std::uint64_t{1} << 14;
 // A stream's pace goes by about so many of its last files.
 constexpr double kFilesInPace = 32;
 
@@ -87,24 +90,43 @@ Stock::Outlook Stock::OutlookOf(std::uint64_t key) const {
 std::uint64_t Stock::unused(std::uint64_t key) const { return data::CountOf(sets_.at(key).unused); }
 
 void Stock::Draw(std::uint64_t key, std::uint32_t number, std::uint64_t count, Batch& batch,
-                 bool fills) {
+                 const Aside& aside, bool fills) {
   Set& set = sets_.at(key);
   const data::Order order(set.terms.set());
   const bool repeats = fills || (set.openings > 0 && OutlookOf(key) == Outlook::kCutOff);
-  data::Spans places;
+  const auto drawing = drawing_.emplace(drawing_.end());
+  const std::size_t before = batch.samples.size();
   std::uint64_t drawn = 0;
-  for (std::uint64_t tries = count + kMostPassedOver;
-       drawn < count && tries > 0 && (repeats || !set.unused.empty()); --tries) {
-    const bool is_repeat = set.unused.empty();
-    const std::uint64_t place = is_repeat ? set.next_repeat++ : set.unused.front().first++;
-    if (!is_repeat && set.unused.front().count() == 0) set.unused.erase(set.unused.begin());
-    data::Append(places, {place, place + 1});
-    const std::uint64_t index = order.SampleAt(place);
-    if (set.barred_samples.Has(index)) continue;
-    batch.samples.push_back(
-        {number, index, is_repeat ? DataSample::kRepeat : place / set.asked.size()});
-    ++drawn;
+  for (std::uint64_t tries = 0;
+       drawn < count && tries < count + kMostPassedOver && (repeats || !set.unused.empty());) {
+    data::Span span{set.next_repeat, set.next_repeat + count - drawn};
+    if (set.unused.empty()) {
+      set.next_repeat = span.end;
+    } else {
+      data::Span& next = set.unused.front();
+      span = {next.first, std::min(next.end, next.first + count - drawn)};
+      next.first = span.end;
+      if (next.count() == 0) set.unused.erase(set.unused.begin());
+    }
+    data::Append((*drawing)[key], span);
+    const auto find = [&, barred = set.barred_samples, size = set.asked.size()] {
+      for (std::uint64_t place = span.first; place < span.end; ++place) {
+        const std::uint64_t index = order.SampleAt(place);
+        if (barred->Has(index)) continue;
+        batch.samples.push_back(
+            {number, index, place >= data::kOutside ? DataSample::kRepeat : place / size});
+      }
+    };
+    tries += span.count();
+    if (aside && before + tries > kMostDrawnInOneGo) {
+      aside(find);
+    } else {
+      find();
+    }
+    drawn = batch.samples.size() - before;
   }
+  const data::Spans places = std::move((*drawing)[key]);
+  drawing_.erase(drawing);
   hurries_ |= 2 * unused(key) < set.claimed_unused;
   if (drawn == 0) {
     set.barred.Add(InPasses(places));
@@ -299,6 +321,7 @@ void Stock::OnConnected(bool connected) {
   connected_ = connected;
   hurries_ = !sets_.empty();
   allotments_ = 0;
+  for (auto& [key, set] : sets_) set.claimed_passes = 0;
 }
 
 void Stock::OnAllotment(const proto::DataAllotment& allotment) {
@@ -307,6 +330,7 @@ void Stock::OnAllotment(const proto::DataAllotment& allotment) {
   const auto found = sets_.find(allotment.key());
   if (found == sets_.end()) return;
   Set& set = found->second;
+  set.claimed.clear();
   if (allotment.has_terms()) {
     const auto is_namesake = [&set](const auto& each) {
       return each.second.asked.name() == set.asked.name() &&
@@ -324,7 +348,7 @@ void Stock::OnAllotment(const proto::DataAllotment& allotment) {
     }
     set.terms = allotment.terms();
     if (!data::CheckSet(set.terms.set()).ok()) set.terms.clear_set();
-    set.barred_samples = data::Ranges(set.terms.barred_samples());
+    set.barred_samples = std::make_shared<data::Ranges>(set.terms.barred_samples());
   }
   set.cut_off = allotment.cut_off();
   const data::Ranges revoked(allotment.revoked());
@@ -348,7 +372,31 @@ data::Places Stock::Used() const {
   }
   for (const auto& [update, places] : updates_) data::Add(places, used);
   for (const auto& [id, batch] : batches_) data::Add(batch.places, used);
+  for (const data::Places& places : drawing_) data::Add(places, used);
   return used;
+}
+
+proto::DataClaim::Set Stock::ClaimOn(std::uint64_t key, const data::Spans& used) const {
+  const Set& set = sets_.at(key);
+  proto::DataClaim::Set claimed;
+  claimed.set_key(key);
+  claimed.set_closed(set.openings == 0 && used.empty());
+  if (claimed.closed()) return claimed;
+  // A trial counts as used. If the hub moved it to another site, the search would begin again.
+  data::Ranges open(set.unused);
+  data::Ranges held = open.Take(suspects_.TrialOf(key));
+  held.Add(data::Ranges(used));
+  *claimed.mutable_unused() = data::Encode(open);
+  *claimed.mutable_used() = data::Encode(held);
+  *claimed.mutable_barred() = data::Encode(set.barred);
+  *claimed.mutable_failed() = data::Encode(set.failed);
+  claimed.set_step_samples(static_cast<float>(set.share * StepSamples(set)));
+  // A mixture rounds each set's part up or down, and a stream's open files may all end at once.
+  const auto batch = std::max(set.batch, static_cast<std::uint64_t>(set.long_open));
+  const double part = std::ceil(set.share * static_cast<double>(batch));
+  claimed.set_batch(std::min(batch, static_cast<std::uint64_t>(part) + 1));
+  claimed.set_asks(set.asks);
+  return claimed;
 }
 
 std::optional<proto::DataClaim> Stock::Claim() {
@@ -356,25 +404,24 @@ std::optional<proto::DataClaim> Stock::Claim() {
   data::Places used = Used();
   proto::DataClaim claim;
   claim.set_allotments(allotments_);
-  for (auto& [key, set] : sets_) {
-    if (set.openings == 0 && !used.contains(key)) continue;
-    proto::DataClaim::Set& claimed = *claim.add_sets();
-    *claimed.mutable_set() = set.asked;
-    // A trial counts as used. If the hub moved it to another site, the search would begin again.
-    data::Ranges open(set.unused);
-    data::Ranges held = open.Take(suspects_.TrialOf(key));
-    held.Add(data::Ranges(used[key]));
-    *claimed.mutable_unused() = data::Encode(open);
-    *claimed.mutable_used() = data::Encode(held);
-    *claimed.mutable_barred() = data::Encode(set.barred);
-    *claimed.mutable_failed() = data::Encode(set.failed);
-    claimed.set_step_samples(static_cast<float>(set.share * StepSamples(set)));
-    // A mixture rounds each set's part up or down, and a stream's open files may all end at once.
-    const auto batch = std::max(set.batch, static_cast<std::uint64_t>(set.long_open));
-    const double part = std::ceil(set.share * static_cast<double>(batch));
-    claimed.set_batch(std::min(batch, static_cast<std::uint64_t>(part) + 1));
-    claimed.set_asks(set.asks);
+  auto next = sets_.lower_bound(next_claimed_);
+  for (std::size_t seen = 0, bytes = 0; seen < sets_.size(); ++seen, ++next) {
+    if (next == sets_.end()) next = sets_.begin();
+    auto& [key, set] = *next;
+    if (bytes >= kMostClaimBytes) {
+      next_claimed_ = key;
+      claim.set_more(true);
+      break;
+    }
+    proto::DataClaim::Set claimed = ClaimOn(key, used[key]);
+    const std::uint64_t passes = claimed.closed() ? 0 : set.asked.passes();
+    const bool is_told = std::exchange(set.claimed_passes, passes) == passes;
+    const std::string last = std::exchange(set.claimed, claimed.SerializeAsString());
     set.claimed_unused = unused(key);
+    if (is_told && (claimed.closed() || set.claimed == last)) continue;
+    if (!is_told && !claimed.closed()) *claimed.mutable_set() = set.asked;
+    bytes += claimed.ByteSizeLong();
+    *claim.add_sets() = std::move(claimed);
   }
   return claim;
 }

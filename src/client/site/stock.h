@@ -3,7 +3,10 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <list>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <utility>
@@ -28,6 +31,9 @@ class Stock {
     kDone,
   };
 
+  // Runs a long piece of work, during which other threads may use the Stock.
+  using Aside = std::function<void(const std::function<void()>& work)>;
+
   // `seed` is random. It picks the samples that are repeated in a cut.
   explicit Stock(std::uint64_t seed) : seed_(seed) {}
 
@@ -39,6 +45,7 @@ class Stock {
   // The loop asks for a batch of `batch` samples, of which this set's part is at most `share`.
   void Want(std::uint64_t key, std::uint64_t batch, double share);
 
+  [[nodiscard]] bool is_open(std::uint64_t key) const { return sets_.at(key).openings > 0; }
   [[nodiscard]] Outlook OutlookOf(std::uint64_t key) const;
   [[nodiscard]] std::uint64_t unused(std::uint64_t key) const;
   [[nodiscard]] const proto::DataTerms& terms(std::uint64_t key) const {
@@ -48,7 +55,7 @@ class Stock {
   // Adds up to `count` samples to the batch, and gives it an id with its first.
   // `number` is their DataSample::set. If it `fills`, repeats make up for any that it lacks.
   void Draw(std::uint64_t key, std::uint32_t number, std::uint64_t count, Batch& batch,
-            bool fills = false);
+            const Aside& aside, bool fills = false);
   // A step on a part of this batch counts as asking for these sets.
   void Mix(std::uint64_t batch, std::vector<std::uint64_t> keys);
   // These are as in Sampler.
@@ -78,7 +85,8 @@ class Stock {
   void OnAllotment(const proto::DataAllotment& allotment);
   // Whether the hub should hear the claim before the next heartbeat.
   bool TakeHurry() { return connected_ && std::exchange(hurries_, false); }
-  // Empty if no set was ever opened, or no hub has welcomed the rank.
+  // Empty if no set was ever opened, or no hub has welcomed the rank. It must be sent, since the
+  // next builds on it.
   std::optional<proto::DataClaim> Claim();
 
  private:
@@ -86,13 +94,15 @@ class Stock {
     proto::DataSet asked;
     int openings = 0;
     proto::DataTerms terms;
-    data::Ranges barred_samples;
+    std::shared_ptr<const data::Ranges> barred_samples = std::make_shared<data::Ranges>();
     bool cut_off = false;
     data::Spans unused;   // Earlier passes come first, and then what came first.
     data::Ranges barred;  // These two are as in proto::DataClaim.
     data::Ranges failed;
     data::Ranges tried;   // They have been passed over once.
     data::Spans waiting;  // Those of them that come again after the next step.
+    std::string claimed;  // Its last part of a claim, without `asked`. Empty if another is due.
+    std::uint64_t claimed_passes = 0;  // Zero unless the hub has `asked`.
     std::uint64_t claimed_unused = 0;
     std::uint64_t next_repeat = 0;
     std::uint64_t batch = 0;
@@ -119,6 +129,7 @@ class Stock {
   void GiveUp(Set& set, const data::Ranges& places, std::string_view why);
   void FailSpoiledLongBatches();
   void TrySuspects();
+  [[nodiscard]] proto::DataClaim::Set ClaimOn(std::uint64_t key, const data::Spans& used) const;
   // As in proto::DataClaim.
   [[nodiscard]] data::Places Used() const;
 
@@ -126,10 +137,12 @@ class Stock {
   bool connected_ = false;
   bool hurries_ = false;
   std::uint64_t allotments_ = 0;
+  std::uint64_t next_claimed_ = 0;     // The key that the next claim begins with.
   std::map<std::uint64_t, Set> sets_;  // By key.
 
   std::uint64_t last_batch_ = 0;
   std::map<std::uint64_t, Drawn> batches_;
+  std::list<data::Places> drawing_;
   LongBatches long_;
   Drawn step_;
   std::uint64_t step_samples_ = 0;  // Of the last step that had any.

@@ -10,6 +10,7 @@ namespace headwater {
 namespace {
 
 constexpr Duration kBarLasts = std::chrono::seconds(2);
+constexpr std::size_t kMostPendingBars = 64;
 
 Status CheckRanges(const data::Coded& coded, std::uint64_t end, std::string_view what) {
   const data::Spans spans = data::Decode(coded);
@@ -31,11 +32,33 @@ const std::shared_ptr<const data::Positions>& DataDesk::Positions() {
 }
 
 Result<proto::DataAnswer> DataDesk::Ask(const proto::DataQuery& query) {
-  if (query.has_bar()) {
-    HW_TRY(CheckBar(query.bar()));
-    bars_[query.bar().SerializeAsString()] = context_.now();
+  if (!query.has_bar()) return AnswerOf(context_.ledger, query);
+  HW_TRY(CheckBar(query.bar()));
+  proto::DataAnswer answer;
+  answer.set_is_barred(IsInLedger(query.bar()));
+  const std::string bytes = query.bar().SerializeAsString();
+  if (answer.is_barred()) {
+    bars_.erase(bytes);
+    return answer;
   }
-  return AnswerOf(context_.ledger, query);
+  std::size_t ranges = 0;
+  for (const data::SetPositions& set : Positions()->sets())
+    ranges += set.barred_places.size() + set.barred_samples.size();
+  if (ranges >= data::kMostBarredRanges) {
+    return Error{ErrorCode::kRefused,
+                 fmt::format("the run has barred {} separate ranges, and the limit is {}; leave "
+                             "further samples out of the data set instead",
+                             ranges, data::kMostBarredRanges)};
+  }
+  if (bars_.size() < kMostPendingBars || bars_.contains(bytes))
+    bars_[bytes] = {query.bar(), context_.now()};
+  return answer;
+}
+
+bool DataDesk::IsInLedger(const proto::DataBar& bar) {
+  const data::SetPositions& set = Positions()->sets().at(bar.set());
+  return data::Ranges(bar.samples()).Without(set.barred_samples).empty() &&
+         data::Ranges(bar.places()).Without(set.barred_places).empty();
 }
 
 Status DataDesk::CheckBar(const proto::DataBar& bar) {
@@ -48,10 +71,9 @@ Status DataDesk::CheckBar(const proto::DataBar& bar) {
 }
 
 void DataDesk::Describe(proto::Report& report) {
-  std::erase_if(bars_, [this](const auto& bar) { return context_.now() > bar.second + kBarLasts; });
-  for (const auto& [bar, asked_at] : bars_) {
-    HW_CHECK(report.mutable_demand()->add_bars()->ParseFromString(bar));
-  }
+  std::erase_if(
+      bars_, [this](const auto& each) { return context_.now() > each.second.second + kBarLasts; });
+  for (const auto& [bytes, asked] : bars_) *report.mutable_demand()->add_bars() = asked.first;
 }
 
 }  // namespace headwater

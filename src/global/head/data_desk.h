@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <utility>
 
 #include "data/positions.h"
 #include "global/head/head_context.h"
@@ -24,11 +25,13 @@ class DataDesk {
   void Describe(proto::Report& report);
 
  private:
+  bool IsInLedger(const proto::DataBar& bar);
   Status CheckBar(const proto::DataBar& bar);
 
   const HeadContext& context_;
   std::shared_ptr<const data::Positions> positions_ = std::make_shared<data::Positions>();
-  std::map<std::string, Instant> bars_;  // Serialized, with when each was last asked for.
+  // By their bytes, with when each was last asked for.
+  std::map<std::string, std::pair<proto::DataBar, Instant>> bars_;
 };
 
 }  // namespace headwater

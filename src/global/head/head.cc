@@ -7,6 +7,7 @@
 #include "base/convert.h"
 #include "base/try.h"
 #include "global/head/bulk_message.h"
+#include "global/leader/data_share.h"
 #include "ledger/valid_agenda.h"
 #include "work/lateness.h"
 
@@ -433,7 +434,9 @@ void Head::Report() {
   if (!leader) return;
   proto::HubMessage message;
   *message.mutable_report() = MakeReport();
-  if (!pacer_.Admit(*message.mutable_report(), config_.voters().has(self_), context_.now())) return;
+  const double share = DataBytesPerS(config_, message.report().bytes_per_s());
+  if (!pacer_.Admit(*message.mutable_report(), config_.voters().has(self_), share, context_.now()))
+    return;
   if (*leader != context_.self) {
     Send(*leader, message);
   } else if (leading_.OnOwnReport(message.report())) {

@@ -1,5 +1,9 @@
 #include "global/head/report_pacer.h"
 
+#include <utility>
+
+#include "base/convert.h"
+
 namespace headwater {
 namespace {
 
@@ -8,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr Duration kReportEvery = 400ms;
 // The leader hears from every region, and only the voters tell it whether it is itself cut off.
 constexpr Duration kFollowerReportEvery = 600ms;
+// Of one report. The others are asked for again, once the ledger has these.
+constexpr int kMostWishes = 8;
 
 // The part of a report that the leader must hear at once. The rest can wait for the next one.
 std::string NewsIn(proto::Report report) {
@@ -19,13 +25,7 @@ std::string NewsIn(proto::Report report) {
   report.clear_applied();
   report.clear_whole_at();
   report.clear_revision();
-  if (report.has_demand()) {
-    report.mutable_demand()->clear_index();
-    for (proto::DataDemand::Set& set : *report.mutable_demand()->mutable_sets()) {
-      set.clear_samples_s();
-      set.clear_unused();
-    }
-  }
+  report.clear_demand();
   proto::Report progress;
   progress.mutable_cuts()->Swap(report.mutable_cuts());
   for (const proto::CutProgress& cut : progress.cuts()) {
@@ -36,13 +36,48 @@ std::string NewsIn(proto::Report report) {
 
 }  // namespace
 
-bool ReportPacer::Admit(proto::Report& report, bool votes, Instant now) {
+void ReportPacer::Hurry() {
+  report_at_ = {};
+  packer_ = {};
+  newest_tally_ = {};
+}
+
+bool ReportPacer::Admit(proto::Report& report, bool votes, double bytes_per_s, Instant now) {
+  if (std::exchange(ballot_, report.ballot()) != report.ballot()) Hurry();
+  if (const int wishes = report.quarantines().entries_size(); wishes > kMostWishes)
+    report.mutable_quarantines()->mutable_entries()->DeleteSubrange(kMostWishes,
+                                                                    wishes - kMostWishes);
+  packer_.Take(*report.mutable_demand(), bytes_per_s, now);
   std::string news = NewsIn(report);
-  if (news == reported_news_ && now < report_at_) return false;
+  const bool is_due = news != reported_news_ || now >= report_at_;
+  if (!is_due && !packer_.is_due()) return false;
   reported_news_ = std::move(news);
   report_at_ = now + (votes ? kReportEvery : kFollowerReportEvery);
   report.set_serial(++reports_sent_);
+  ThinOutTallies(report, bytes_per_s, now);
+  packer_.Pack(*report.mutable_demand(), is_due ? 0 : report.ByteSizeLong(), now);
+  if (report.demand().ByteSizeLong() == 0) report.clear_demand();
   return true;
+}
+
+// A tally goes at once, and then again for as long as that takes little of the link.
+void ReportPacer::ThinOutTallies(proto::Report& report, double bytes_per_s, Instant now) {
+  std::vector<proto::DeltaHeader*> repeated;
+  std::size_t bytes = 0;
+  for (proto::DeltaHeader& delta : *report.mutable_deltas()) {
+    if (FromProto(delta.id()) > newest_tally_) continue;
+    repeated.push_back(&delta);
+    bytes += delta.tally().ByteSizeLong();
+  }
+  newest_tally_ = report.deltas().empty() ? DeltaId() : FromProto(report.deltas().rbegin()->id());
+  if (static_cast<double>(bytes) <= bytes_per_s * ToSeconds(now - tallies_sent_at_)) {
+    tallies_sent_at_ = now;
+    return;
+  }
+  for (proto::DeltaHeader* delta : repeated) {
+    delta->clear_tally();
+    delta->set_lacks_tally(true);
+  }
 }
 
 }  // namespace headwater

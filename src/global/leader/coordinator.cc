@@ -36,7 +36,7 @@ Coordinator::Coordinator(const ClusterConfig& config, const Ledger& ledger, Ball
       leavers_(roster_, ballot),
       mover_(config, ledger, roster_, now),
       policy_(config, std::move(former_plan), now),
-      lessor_(ledger, roster_, config.silence),
+      lessor_(config, ledger, roster_),
       sent_(kMaxRegions) {
   if (const auto version = ledger.version()) drift_ = ledger.at(ledger.IndexOf(*version)).drift();
   sharer_.Recall(ledger, roster_.size());
@@ -53,6 +53,7 @@ void Coordinator::OnReport(RegionId from, const proto::Report& report, Instant n
   // again, which must not cost it its room to catch up.
   const bool was_fetching = former != 0 && former != ledger_.standing(from).nonce &&
                             roster_.report(from).wants_incarnation() == 0;
+  lessor_.OnReport(from, report);
   if (!roster_.Take(from, report, now)) return;
   if (!was_fetching) lives_[from] = report.nonce();
   replaced_[from] = former;
@@ -116,7 +117,7 @@ const proto::DeltaHeader* Coordinator::NextDelta(RegionId region) const {
   if (roster_.report(region).nonce() != standing.nonce) return nullptr;
   const DeltaId next{region, standing.incarnation, standing.judged + DeltasInCuts(region) + 1};
   for (const proto::DeltaHeader& delta : roster_.report(region).deltas()) {
-    if (FromProto(delta.id()) != next) continue;
+    if (FromProto(delta.id()) != next || delta.lacks_tally()) continue;
     return CauseToRefuse(delta, ledger_, next_version() - 1, config_.max_staleness) ? nullptr
                                                                                     : &delta;
   }

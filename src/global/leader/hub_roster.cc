@@ -32,6 +32,18 @@ bool WellFormed(RegionId region, const proto::Report& report) {
          });
 }
 
+void FillTallies(const proto::Report& from, proto::Report& report) {
+  for (proto::DeltaHeader& delta : *report.mutable_deltas()) {
+    for (const proto::DeltaHeader& known : from.deltas()) {
+      if (!delta.lacks_tally() || known.lacks_tally() ||
+          FromProto(known.id()) != FromProto(delta.id()))
+        continue;
+      *delta.mutable_tally() = known.tally();
+      delta.clear_lacks_tally();
+    }
+  }
+}
+
 }  // namespace
 
 HubRoster::HubRoster(const ClusterConfig& config, Instant now, Ballot former)
@@ -48,10 +60,13 @@ bool HubRoster::Take(RegionId region, const proto::Report& report, Instant now) 
   SetTime(now);
   Member& member = members_[region];
   const bool same_process = report.nonce() == member.report.nonce();
-  if (!WellFormed(region, report) || (same_process && report.serial() <= member.report.serial())) {
+  if (!WellFormed(region, report)) return false;
+  if (same_process && report.serial() <= member.report.serial()) {
+    FillTallies(report, member.report);  // Small reports overtake large ones.
     return false;
   }
-  member.report = report;
+  const proto::Report last = std::exchange(member.report, report);
+  if (same_process) FillTallies(last, member.report);
   member.heard_at = clock_.now();
   member.really_heard_at = now;
   for (const proto::DeltaHeader& delta : report.deltas()) {

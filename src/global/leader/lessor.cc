@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/check.h"
+#include "global/leader/data_share.h"
 #include "ledger/data_history.h"
 
 namespace headwater {
@@ -15,6 +16,11 @@ constexpr double kLongestLeaseS = 2 * 3600;
 // A lease lasts for this long at least. A silent region keeps its own for as long, in any case.
 constexpr double kLeastLeaseS = 20;
 constexpr double kLeastLeasePeriods = 4;
+constexpr std::size_t kLeastRoom = 1024;
+// A recall is repeated in many agendas, so it counts as far more than its bytes.
+constexpr std::size_t kRoomOfARecall = 64;
+constexpr std::size_t kRoomOfALease = 8;
+constexpr Duration kRecallsTurn = std::chrono::seconds(2);
 
 proto::DataLease LeaseOf(std::uint32_t set, std::uint32_t region, data::Coded places) {
   proto::DataLease lease;
@@ -53,8 +59,7 @@ void Lessor::Amend(std::optional<proto::Manifest>& proposal, Arrears& arrears, d
   arrears.Pass(now - std::exchange(reviewed_at_, now).value_or(now), draft.least, ledger_);
   if (proposal && proposal->has_restore() && !positions.sets().empty()) {
     HW_CHECK(restorable_.value().first == proposal->restore().from());
-    draft.positions.Restore(restorable_.value().second);
-    *draft.entry.mutable_whole() = draft.positions.State();
+    *draft.entry.mutable_restored() = draft.positions.Restore(restorable_.value().second);
   }
   if (proposal) {
     for (proto::Judgement& each : *proposal->mutable_judgements()) {
@@ -65,20 +70,40 @@ void Lessor::Amend(std::optional<proto::Manifest>& proposal, Arrears& arrears, d
     }
   }
   for (const auto& [set, asks] : Listen(draft)) {
+    if (draft.changes.size() * kRoomOfALease > Room()) break;
     TakeFailures(draft, set, asks);
     Reclaim(draft, set, Deal(draft, set, asks));
   }
   has_news_ |= std::exchange(recalls_, draft.recalls) != draft.recalls;
+  const auto turn = static_cast<std::size_t>(now.time_since_epoch() / kRecallsTurn);
+  has_news_ |=
+      std::exchange(recalls_turn_, turn) != turn && recalls_.size() * kRoomOfARecall > Room();
 
   if (!proposal && (draft.entry.ByteSizeLong() == 0 || (cut_is_open && !draft.is_urgent))) return;
   if (!proposal) proposal.emplace();
-  const bool whole_is_due =
-      positions.whole_at() == 0 || ledger_.size() + 1 >= positions.whole_at() + data::kWholeEvery;
-  if (whole_is_due && !draft.positions.sets().empty() && !draft.entry.has_whole()) {
-    *draft.entry.mutable_whole() = positions.State();
-  }
+  if (!draft.positions.sets().empty()) AddState(draft.entry);
   if (draft.entry.ByteSizeLong() > 0) *proposal->mutable_data() = std::move(draft.entry);
   for (const auto& [of, change] : draft.changes) changes_[of] = change;
+}
+
+std::size_t Lessor::Room() const {
+  return std::max(kLeastRoom, static_cast<std::size_t>(DataBytesPerS(config_)));
+}
+
+void Lessor::AddState(proto::DataEntry& entry) {
+  if (unwritten_state_.empty()) {
+    const data::Positions& positions = ledger_.positions();
+    if (positions.whole_at() != 0 && ledger_.size() + 1 < positions.whole_at() + data::kWholeEvery)
+      return;
+    *entry.mutable_whole() = positions.State();
+    if (entry.whole().ByteSizeLong() <= Room()) return;
+    unwritten_state_ = entry.whole().SerializeAsString();
+    entry.clear_whole();
+    entry.set_begins_slices(true);
+  }
+  entry.set_slice(unwritten_state_.substr(0, Room()));
+  unwritten_state_.erase(0, entry.slice().size());
+  entry.set_ends_slices(unwritten_state_.empty());
 }
 
 bool Lessor::Answers(RegionId region) const {
@@ -91,24 +116,21 @@ std::map<std::uint32_t, std::vector<Lessor::Ask>> Lessor::Listen(Draft& draft) {
   // A drained hub's sites train on, but their work waits. If others can do it, it counts as silent.
   const bool some_train = std::ranges::any_of(roster_.live_regions(), [this](RegionId region) {
     const proto::Report& report = roster_.report(region);
+    const auto trains = [](const auto& row) {
+      return row.second.set.samples_s() > 0 && !row.second.set.rests();
+    };
     return !report.resting() &&
-           !std::ranges::all_of(report.demand().sets(), &proto::DataDemand::Set::rests);
+           std::ranges::any_of(demands_.RowsOf(region, report.nonce()), trains);
   });
+  demands_.Enter(Room(), draft.positions, draft.entry);
   for (const RegionId region : roster_.live_regions()) {
-    const proto::DataDemand& demand = roster_.report(region).demand();
-    for (const proto::DataSet& spec : demand.new_sets()) {
-      if (draft.positions.Declare(spec)) *draft.entry.add_sets() = spec;
-    }
-    for (const proto::DataBar& bar : demand.bars()) {
-      if (draft.positions.Bar(bar)) *draft.entry.add_bars() = bar;
-    }
+    const proto::Report& report = roster_.report(region);
     if (!Answers(region) || (some_train && roster_.report(region).resting())) continue;
-    draft.arrears.OnHeard(region, demand.settled());
-    if (roster_.report(region).resting()) draft.arrears.Forgive(region);
-    for (const proto::DataDemand::Set& set : demand.sets()) {
-      if (set.set() < draft.positions.sets().size() && set.unused_size() == data::kTiers) {
-        asks[set.set()].push_back({region, demand.index(), &set});
-      }
+    draft.arrears.OnHeard(region, report.demand().settled());
+    if (report.resting()) draft.arrears.Forgive(region);
+    for (const auto& [set, row] : demands_.RowsOf(region, report.nonce())) {
+      if (set < draft.positions.sets().size() && row.set.unused_size() == data::kTiers)
+        asks[set].push_back({region, row.index, &row.set});
     }
   }
   draft.is_urgent = !draft.entry.sets().empty() || !draft.entry.bars().empty();
@@ -183,7 +205,7 @@ Duration Lessor::PatienceWith(RegionId region) const {
 
 bool Lessor::IsSilent(const Draft& draft, RegionId region) const {
   const Arrears::OfRegion& since = draft.arrears.Of(region);
-  return std::max({since.unheard, since.unsettled - silence_,
+  return std::max({since.unheard, since.unsettled - config_.silence,
                    since.fruitless - PatienceWith(region)}) > draft.least;
 }
 
@@ -259,8 +281,12 @@ bool Lessor::Deal(Draft& draft, std::uint32_t set, const std::vector<Ask>& asks)
 }
 
 void Lessor::AddRecalls(RegionId region, proto::Agenda& agenda) const {
-  for (const Recall& each : recalls_) {
-    if (each.region != region) continue;
+  std::vector<Recall> own;
+  std::ranges::copy_if(recalls_, std::back_inserter(own),
+                       [region](const Recall& each) { return each.region == region; });
+  const std::size_t most = Room() / kRoomOfARecall;
+  for (std::size_t at = 0; at < std::min(most, own.size()); ++at) {
+    const Recall& each = own[(recalls_turn_ * most + at) % own.size()];
     proto::DataRecall& recall = *agenda.add_recalls();
     recall.set_set(each.set);
     recall.set_passes_over(each.passes_over);

@@ -4,11 +4,13 @@
 
 #include <map>
 #include <optional>
+#include <string>
 #include <utility>
 #include <vector>
 
 #include "data/dealing.h"
 #include "global/leader/arrears.h"
+#include "global/leader/demands.h"
 #include "global/leader/hub_roster.h"
 #include "ledger/ledger.h"
 
@@ -17,10 +19,10 @@ namespace headwater {
 // A pure state machine that lives for one ballot.
 class Lessor {
  public:
-  // `silence` is T.
-  Lessor(const Ledger& ledger, const HubRoster& roster, Duration silence)
-      : ledger_(ledger), roster_(roster), silence_(silence) {}
+  Lessor(const ClusterConfig& config, const Ledger& ledger, const HubRoster& roster)
+      : config_(config), ledger_(ledger), roster_(roster) {}
 
+  void OnReport(RegionId from, const proto::Report& report) { demands_.Take(from, report); }
   // Whether the ledger can be read as far back as this restore needs.
   [[nodiscard]] bool CanRestore(VersionNumber version);
   // Call it whenever a manifest may be proposed, with the one that will be. It may make one, and
@@ -67,6 +69,9 @@ class Lessor {
 
   // Whether the process that has the region is heard.
   [[nodiscard]] bool Answers(RegionId region) const;
+  // The bytes that each growing part of an entry or an agenda may have.
+  [[nodiscard]] std::size_t Room() const;
+  void AddState(proto::DataEntry& entry);
   // Returns what is asked of each set.
   std::map<std::uint32_t, std::vector<Ask>> Listen(Draft& draft);
   // Whether the region's demand is from before the last change to its lease.
@@ -78,15 +83,18 @@ class Lessor {
   [[nodiscard]] bool IsSilent(const Draft& draft, RegionId region) const;
   void Reclaim(Draft& draft, std::uint32_t set, bool others_wait) const;
 
+  const ClusterConfig& config_;
   const Ledger& ledger_;
   const HubRoster& roster_;
-  Duration silence_;
+  Demands demands_;
   std::optional<Instant> reviewed_at_;
   std::optional<std::uint64_t> first_index_;  // Earlier leaders may have made changes up to it.
   Changes changes_;
   // By set and region: the places that have gone from there to another region, for a second try.
   std::map<std::uint32_t, std::map<std::uint32_t, data::Ranges>> passed_on_;
   std::vector<Recall> recalls_;
+  std::size_t recalls_turn_ = 0;  // Among those that don't all fit in an agenda.
+  std::string unwritten_state_;
   bool has_news_ = false;
   std::optional<std::pair<VersionNumber, data::Positions>> restorable_;
 };

@@ -88,7 +88,7 @@ void AddRefusals(RegionId region, const proto::Report& report, const Ledger& led
   DeltaId next{region, standing.incarnation, standing.judged + 1};
   for (const proto::DeltaHeader& delta : report.deltas()) {
     const auto cause = CauseToRefuse(delta, ledger, ledger.version().value_or(0), max_staleness);
-    if (FromProto(delta.id()) != next || !cause) continue;
+    if (FromProto(delta.id()) != next || !cause || delta.lacks_tally()) continue;
     AddJudgement(delta, manifest).set_cause(*cause);
     ++next.sequence;
   }

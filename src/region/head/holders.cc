@@ -24,8 +24,7 @@ double Holder::StepSeconds() const { return step_s > 0 ? step_s : kStepSecondsIf
 void Holders::OnClaim(const RankEntry& rank, const proto::DataClaim& claim, double step_s,
                       Duration now) {
   Holder& holder = holders_[rank.hello.session];
-  const bool has_dialed = std::exchange(holder.connection, rank.connection) != rank.connection;
-  if (has_dialed) {
+  if (std::exchange(holder.connection, rank.connection) != rank.connection) {
     holder.site = rank.hello.name;
     holder.rank = rank.hello.rank;
     holder.sent = 0;
@@ -33,20 +32,24 @@ void Holders::OnClaim(const RankEntry& rank, const proto::DataClaim& claim, doub
   }
   holder.read = claim.allotments();
   holder.step_s = step_s;
-  auto before = std::exchange(holder.holdings, {});
   for (const proto::DataClaim::Set& set : claim.sets()) {
-    const auto known = before.extract(set.set().key());
-    Holding& holding = holder.holdings[set.set().key()];
-    if (known) holding = std::move(known.mapped());
-    if (!known) holding.record.since = now;
-    if (has_dialed) {
+    if (set.closed()) holder.holdings.erase(set.key());
+    const bool is_known = holder.holdings.contains(set.key());
+    if (!is_known && !set.has_set()) continue;
+    Holding& holding = holder.holdings[set.key()];
+    if (!is_known) holding.record.since = now;
+    if (std::exchange(holding.connection, rank.connection) != rank.connection) {
       holding.added.clear();
       holding.told_terms.clear();
     }
-    if (!known || set.asks() != holding.claim.asks()) holding.asked_at = now;
-    holding.claim = set;
+    if (!is_known || set.asks() != holding.claim.asks()) holding.asked_at = now;
+    proto::DataClaim::Set last = std::exchange(holding.claim, set);
+    if (!set.has_set()) holding.claim.mutable_set()->Swap(last.mutable_set());
     std::erase_if(holding.added, [&](const auto& added) { return added.first <= holder.read; });
   }
+  if (claim.more()) return;
+  std::erase_if(holder.holdings,
+                [&rank](const auto& each) { return each.second.connection != rank.connection; });
 }
 
 void Holders::OnSettled(const UpdateOutcome& outcome, Duration now) {

@@ -20,6 +20,7 @@ namespace headwater::regional {
 // One rank's part in one set.
 struct Holding {
   proto::DataClaim::Set claim;
+  ConnectionId connection = 0;                               // That the claim came by.
   std::deque<std::pair<std::uint64_t, data::Ranges>> added;  // Since, by the allotment's number.
   Duration asked_at{};
   Duration held_at{};
@@ -52,6 +53,9 @@ struct Holder {
   std::map<std::uint64_t, Holding> holdings;  // By key.
   std::set<std::uint64_t> met;  // The sets whose failed places need no new try for its sake.
 
+  [[nodiscard]] bool Hears(const Holding& holding) const {
+    return is_connected && holding.connection == connection;
+  }
   [[nodiscard]] double StepSeconds() const;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "data/order.h"
 
 namespace headwater::regional {
@@ -13,9 +14,12 @@ using namespace std::chrono_literals;
 using data::kTiers;
 using data::Ranges;
 
-// A review passes over all holders, so many holders make it rarer.
+// A review passes over all holders and their sets, so many of those make it rarer.
 constexpr Duration kReviewEvery = 20ms;
 constexpr Duration kReviewEveryForEach = 200us;
+constexpr Duration kReviewEveryForEachSet = 30us;
+// Further ones wait until the rank has read these.
+constexpr std::uint64_t kMostUnreadAllotments = 1024;
 constexpr data::Reach kReach{.least_s = 8, .most_s = 1200};
 // A site with no samples goes on outside the pass once the hub has had no leader for so long,
 constexpr Duration kCutAfter = 3s;
@@ -64,6 +68,7 @@ void Subleases::Advance(bool granted, Duration round, Instant time) {
   }
   granted_ = granted;
   for (auto& [session, holder] : holders_.by_session()) {
+    review_at_ += kReviewEveryForEachSet * std::ssize(holder.holdings);
     for (auto& [key, holding] : holder.holdings) parties[key].push_back({&holder, &holding});
   }
 
@@ -84,12 +89,12 @@ void Subleases::Advance(bool granted, Duration round, Instant time) {
     } else if (const proto::DataSet* alike = positions.Alike(most->holding->claim.set())) {
       proto::DataTerms terms;
       *terms.mutable_set() = *alike;
-      Tell(key, terms, of_set);
+      Tell(key, terms.SerializeAsString(), of_set);
     } else if (positions.sets().size() >= data::kMostSets) {
       proto::DataTerms terms;
       terms.set_refusal(
           fmt::format("the run has {} data sets, which is the limit", data::kMostSets));
-      Tell(key, terms, of_set);
+      Tell(key, terms.SerializeAsString(), of_set);
     }
   }
   demand_ = parties.empty() ? nullptr : std::make_shared<proto::DataDemand>(std::move(demand));
@@ -180,7 +185,9 @@ void Subleases::ReviewSet(std::uint32_t number, std::vector<Party>& parties,
   asked.set_set(number);
   asked.mutable_unused()->Add(unused.begin(), unused.end());
   *asked.mutable_returning() = data::Encode(store.returning);
-  Tell(set.spec.key(), TermsOf(number, asked.retries()), parties);
+  Tell(set.spec.key(), TermsOf(number, asked.retries()), parties, set.free.empty());
+  if (set.PassesOver() == set.spec.passes() && !asked.retries())
+    demand.mutable_sets()->RemoveLast();
 }
 
 // The fault may be one site's own, so each place gets a try at a second one.
@@ -207,19 +214,26 @@ void Subleases::PassOn(Ranges failed, std::vector<Party>& parties, proto::DataDe
   *asked.mutable_failed_twice() = data::Encode(twice);
 }
 
-proto::DataTerms Subleases::TermsOf(std::uint32_t number, bool retries) const {
+const std::string& Subleases::TermsOf(std::uint32_t number, bool retries) {
   const std::span sets(run_.positions->sets());
   const data::SetPositions& set = sets[number];
+  Terms& known = terms_[number];
+  if (known.bytes.empty()) {
+    known.has_namesake = std::ranges::any_of(sets.first(number), [&set](const auto& other) {
+      return other.spec.size() == set.spec.size() && other.spec.name() == set.spec.name();
+    });
+  } else if (known.index == run_.positions->index() && known.retries == retries) {
+    return known.bytes;
+  }
   proto::DataTerms terms;
   *terms.mutable_set() = set.spec;
   terms.set_passes_done(set.PassesDone());
   terms.set_ending(set.free.empty());
   *terms.mutable_barred_samples() = data::Encode(set.barred_samples);
   terms.set_is_over(set.PassesOver() == set.spec.passes() && !retries);
-  terms.set_has_namesake(std::ranges::any_of(sets.first(number), [&set](const auto& other) {
-    return other.spec.size() == set.spec.size() && other.spec.name() == set.spec.name();
-  }));
-  return terms;
+  terms.set_has_namesake(known.has_namesake);
+  known = {known.has_namesake, run_.positions->index(), retries, terms.SerializeAsString()};
+  return known.bytes;
 }
 
 std::vector<Holding*> Subleases::Account(const data::SetPositions& set, std::vector<Party>& parties,
@@ -236,7 +250,7 @@ std::vector<Holding*> Subleases::Account(const data::SetPositions& set, std::vec
     Ranges used(claim.used());
     used.Add(Ranges(claim.barred()));
     // A site that has lost its hub trains on.
-    if (!party.holder->is_connected) used.Add(party.unused);
+    if (!party.holder->Hears(*party.holding)) used.Add(party.unused);
     if (party.holding->has_forfeited) continue;
     if (party.holding->is_silent) {
       const Ranges needed = pool.Within(data::TiersOf(set)[0]);
@@ -245,7 +259,7 @@ std::vector<Holding*> Subleases::Account(const data::SetPositions& set, std::vec
     }
     pool.Remove(used);
   }
-  std::erase_if(parties, [](const Party& party) { return !party.holder->is_connected; });
+  std::erase_if(parties, [](const Party& party) { return !party.holder->Hears(*party.holding); });
   for (Party& party : parties) {
     const Ranges valid = party.holding->has_forfeited ? Ranges() : pool.Take(party.unused);
     party.revoked = party.unused.Without(valid);
@@ -270,13 +284,12 @@ data::Taker Subleases::TakerOf(const Party& party, const data::SetPositions& set
           .record = holding.record};
 }
 
-void Subleases::Tell(std::uint64_t key, const proto::DataTerms& terms,
-                     std::vector<Party>& parties) {
-  const std::string terms_bytes = terms.SerializeAsString();
+void Subleases::Tell(std::uint64_t key, const std::string& terms, std::vector<Party>& parties,
+                     bool ending) {
   for (Party& party : parties) {
-    if (!party.holder->is_connected) continue;
+    if (!party.holder->Hears(*party.holding)) continue;
     Holding& holding = *party.holding;
-    if (party.unused.count() + party.added.count() >= holding.claim.batch() || terms.ending() ||
+    if (party.unused.count() + party.added.count() >= holding.claim.batch() || ending ||
         holding.claim.step_samples() == 0 || now() - holding.asked_at > silence_) {
       holding.hungry_since.reset();
     } else if (!holding.hungry_since) {
@@ -287,10 +300,12 @@ void Subleases::Tell(std::uint64_t key, const proto::DataTerms& terms,
         (now() - in_touch_at_ > kCutAfter || (holding.has_forfeited && party.holder->away_since) ||
          now() - *holding.hungry_since > kLongestHunger + FromSeconds(run_.period_s));
 
+    if (party.holder->sent >= party.holder->read + kMostUnreadAllotments) continue;
     proto::DataAllotment allotment;
-    if (holding.told_terms != terms_bytes) {
-      holding.told_terms = terms_bytes;
-      *allotment.mutable_terms() = terms;
+    if (holding.told_terms != terms) {
+      if (!holding.added.empty()) continue;  // Terms with many bars must not pile up.
+      holding.told_terms = terms;
+      HW_CHECK(allotment.mutable_terms()->ParseFromString(terms));
     }
     *allotment.mutable_revoked() = data::Encode(party.revoked);
     *allotment.mutable_added() = data::Encode(party.added);

@@ -56,6 +56,13 @@ class Subleases {
         inherited;  // An earlier process may have given these to sites that are yet to come.
     data::Ranges returning;
   };
+  // They may be large, and change only with the ledger.
+  struct Terms {
+    bool has_namesake = false;
+    std::uint64_t index = 0;
+    bool retries = false;
+    std::string bytes;
+  };
 
   [[nodiscard]] Duration now() const { return clock_ ? clock_->now() : Duration(); }
   void ReviewSet(std::uint32_t number, std::vector<Party>& parties, proto::DataDemand& demand);
@@ -66,9 +73,11 @@ class Subleases {
   // `failed` are places that sites have given up on, and no other site holds.
   static void PassOn(data::Ranges failed, std::vector<Party>& parties,
                      proto::DataDemand::Set& asked);
-  [[nodiscard]] proto::DataTerms TermsOf(std::uint32_t number, bool retries) const;
+  const std::string& TermsOf(std::uint32_t number, bool retries);
   [[nodiscard]] static data::Taker TakerOf(const Party& party, const data::SetPositions& set);
-  void Tell(std::uint64_t key, const proto::DataTerms& terms, std::vector<Party>& parties);
+  // `terms` are serialized.
+  void Tell(std::uint64_t key, const std::string& terms, std::vector<Party>& parties,
+            bool ending = false);
 
   RegionId self_;
   Duration silence_;
@@ -82,6 +91,7 @@ class Subleases {
   Holders holders_;
   std::map<std::uint64_t, data::Places> folded_;  // By the sequence of each unjudged delta.
   std::map<std::uint32_t, Store> stores_;         // By set.
+  std::map<std::uint32_t, Terms> terms_;          // By set.
   std::shared_ptr<const proto::DataDemand> demand_;
 };
 

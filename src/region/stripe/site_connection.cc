@@ -14,9 +14,6 @@ namespace headwater::regional {
 namespace {
 
 constexpr std::size_t kMostQueuedMessages = 4096;
-// Only a hello is larger than an offer, which has each tensor's weight decay.
-constexpr std::size_t kLargestLaterHeader = std::size_t{512} << 10;
-static_assert(kLargestLaterHeader > (Layout::kMaxTensors + 10'000) * sizeof(float));
 // Lossless values, and the few bytes that each run adds.
 constexpr std::size_t kMostChunkBytes = kChunkValues * (sizeof(float) + 1);
 // In units of T. A peer whose heartbeats go on while its transfer doesn't would hold credit for
@@ -97,7 +94,7 @@ void SiteConnection::Finish() {
 }
 
 void SiteConnection::LimitFrames() {
-  channel().LimitFrames(kLargestLaterHeader, incoming_ || data_only_ ? kMostChunkBytes : 0);
+  channel().LimitFrames(kMaxHeaderBytes, incoming_ || data_only_ ? kMostChunkBytes : 0);
 }
 
 void SiteConnection::AllowTime() { read_by_ = awake() + kStallSilences * silence_; }
