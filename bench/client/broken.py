@@ -41,6 +41,7 @@ class Case:
     at: int = 100
     until: int = 10**9
     blend: int = 1  # Another text takes over the batches in so many steps.
+    power: int = 1  # Its share grows with this power of the steps.
     version_steps: int = 8
     step_s: float = 0.1
     seed: int = 0
@@ -128,7 +129,7 @@ class Member:
         rows = {"small": 1, "ramp": 1 << abs(step - case.at) // 60}.get(odd, case.rows)
         batch = rows_of(case.text, rows)
         if odd in ("ru", "ja", "code", "garbage", "zeros", "page"):
-            others = min(rows, round(rows * (step + 1 - case.at) / case.blend))
+            others = min(rows, round(rows * ((step + 1 - case.at) / case.blend) ** case.power))
             batch[:others] = rows_of(odd, others)
         loss = self.model(batch)
         loss.backward()

@@ -1,7 +1,7 @@
 // What one site's work shows, beside that of others. A pure state machine.
 //
 // A site with other data disagrees with its peers, and may even oppose them. So disagreement is no
-// fault, and only two changes in the site itself are. journal/sound-evidence.md has the figures.
+// fault, and at most a reason for a trial. journal/sound-evidence.md has the figures.
 #pragma once
 
 #include <array>
@@ -12,12 +12,6 @@
 #include "work/direction.h"
 
 namespace headwater::judging {
-
-enum class Fault : std::uint8_t {
-  kNone,
-  kOpposite,  // Its own steps drive its loss up.
-  kNoise,     // Its work has lost every mark of true gradients.
-};
 
 // A site's agreement with some others.
 struct Reading {
@@ -43,7 +37,7 @@ struct Stint {
 class Evidence {
  public:
   // For a site whose work counts.
-  Fault Accuses(Stint stint);
+  bool ShowsNoise(Stint stint);
   // For a site that was found broken.
   bool Clears(Stint stint);
   // For a site that an operator has shut out.
@@ -55,16 +49,18 @@ class Evidence {
   [[nodiscard]] std::optional<Reading> agreement() const;
   // Whether that is clearly far below the peers' own.
   [[nodiscard]] bool is_low() const;
+  // Whether the site may have a wrong sign. A sound one with other data often seems to.
+  [[nodiscard]] bool is_suspect() const;
 
  private:
   void Add(Stint stint);
+  void NoteFreeRide();
   // Empty unless most of the stints have such a reading.
   [[nodiscard]] std::optional<Reading> Mean(Stint::With with, bool of_squares = false) const;
   [[nodiscard]] bool full() const;
   [[nodiscard]] double Course(double unknown) const;
   [[nodiscard]] std::optional<double> Grain() const;
   [[nodiscard]] bool IsNoise() const;
-  [[nodiscard]] bool RunsAway() const;
   [[nodiscard]] bool HasOtherData() const;
 
   // Fading means of the readings before the recent ones.
@@ -80,16 +76,17 @@ class Evidence {
   struct Losses {
     double own = 0;
     std::array<std::optional<double>, Stint::kComparisons> others;
+
+    [[nodiscard]] bool IsFarOff(Stint::With with) const;
   };
 
   std::deque<Stint> stints_;  // The recent ones, oldest first.
   std::array<Past, Stint::kComparisons> past_{};
-  std::deque<Losses> losses_;  // Of the recent stints that have one.
-  std::deque<double> grains_;  // Of the recent stints.
-  bool had_grain_ = false;
+  std::deque<Losses> losses_;   // Of the recent stints that have one.
+  std::deque<double> grains_;   // Of the recent stints.
+  bool had_gradients_ = false;  // Whether its data has shown that it gives more than noise.
+  std::optional<double> rides_from_loss_;
   std::optional<double> had_course_at_;  // The site's step.
-  // The loss at which it was found to run away, until withholding its work has lowered that.
-  std::optional<double> found_at_loss_;
   // How far above chance it has agreed, as a quick mean and as a slow one.
   double recovery_ = 0;
   double slow_recovery_ = 0;

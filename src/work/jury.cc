@@ -97,15 +97,16 @@ class Jury::Panel {
   std::array<std::vector<Pair>, 2> pairs_;
 };
 
-void Jury::Hear(const std::string& site, const Swatch& swatch, double steps, double tokens,
-                double steps_s, std::optional<double> loss) {
-  if (swatch.empty() || steps == 0) return;
+bool Jury::Hear(const std::string& site, const Swatch& swatch, double steps, double tokens,
+                double steps_s, std::optional<double> loss, std::uint64_t version) {
+  if (swatch.empty() || steps == 0) return false;
   Site& known = sites_[site];
   known.sum.resize(swatch.size());
   std::ranges::transform(known.sum, swatch, known.sum.begin(), std::plus());
   known.steps += steps;
   known.tokens += tokens;
-  if (loss && std::isfinite(*loss)) {
+  if (loss && !std::isfinite(*loss)) loss.reset();
+  if (loss) {
     known.losses += steps * *loss;
     known.steps_with_loss += steps;
   }
@@ -113,6 +114,7 @@ void Jury::Hear(const std::string& site, const Swatch& swatch, double steps, dou
   known.own_step += steps;
   known.heard_at = step_;
   round_.push_back(known.steps);
+  return known.trial.Hear(swatch, steps, loss, version) && !known.is_outweighed;
 }
 
 void Jury::Hear(const ForeignWork& work) {
@@ -125,8 +127,22 @@ void Jury::Hear(const ForeignWork& work) {
   foreign_step_ = step_;
 }
 
-std::vector<Jury::Finding> Jury::Review(
-    const std::function<Standing(const std::string&)>& standing) {
+Jury::Rulings Jury::Review(const StandingOf& standing) {
+  Rulings rulings{.findings = EndStints(standing)};
+  for (auto& [name, site] : sites_) {
+    if (standing(name) != Standing::kCounts) {
+      site.trial.Drop();
+    } else if (site.trial.convicts()) {
+      site.trial.Drop();
+      rulings.findings.push_back({name, Fault::kOpposite});
+    } else if (const auto steps = site.trial.Begin(std::exchange(site.is_suspect, false))) {
+      rulings.trials.push_back({name, *steps});
+    }
+  }
+  return rulings;
+}
+
+std::vector<Jury::Finding> Jury::EndStints(const StandingOf& standing) {
   const std::vector<double> steps = std::exchange(round_, {});
   if (steps.empty() || Midmean(steps) < kStintSteps - 0.5) return {};
   if (step_ - foreign_step_ > kForeignWorkLastsSteps) foreign_direction_ = {};
@@ -145,8 +161,12 @@ std::vector<Jury::Finding> Jury::Review(
     // One or two steps agree and disagree by luck, so a slow site's stint stays open.
     const double pace = PaceBeside(party.steps_s, panel.UsualBeside(party, &Party::steps_s));
     if (pace < 1 && party.site->steps < kStintSteps) continue;
-    if (auto finding = EndStint(party, StintOf(party, panel)))
-      findings.push_back(*std::move(finding));
+    Stint stint = StintOf(party, panel);
+    const Reading near = stint.readings[Stint::kNeighbours].value_or(Reading());
+    party.site->is_outweighed =
+        near.own < 0 && near.peers > 0 &&
+        party.step_tokens < 2 * panel.UsualBeside(party, &Party::step_tokens);
+    if (auto finding = EndStint(party, std::move(stint))) findings.push_back(*std::move(finding));
   }
   std::erase_if(sites_, [this](const auto& each) {
     return step_ - each.second.heard_at > kSiteIsForgottenAfterSteps;
@@ -187,9 +207,10 @@ std::optional<Jury::Finding> Jury::EndStint(const Party& party, Stint stint) {
     site.evidence.Watch(std::move(stint));
     return std::nullopt;
   }
-  const Fault fault = site.evidence.Accuses(std::move(stint));
-  if (fault == Fault::kNone || party.standing != Standing::kCounts) return std::nullopt;
-  return Finding{*party.name, fault};
+  const bool is_noise = site.evidence.ShowsNoise(std::move(stint));
+  site.is_suspect = site.evidence.is_suspect();
+  if (!is_noise || party.standing != Standing::kCounts) return std::nullopt;
+  return Finding{*party.name, Fault::kNoise};
 }
 
 Stint Jury::StintOf(const Party& party, const Panel& panel) const {

@@ -1,5 +1,5 @@
 // Finds a region's broken sites, from how their work agrees with their neighbours' and with the
-// other regions'. A pure state machine. It measures, and work/evidence.h decides.
+// other regions'. A pure state machine. It measures, and Evidence and SignTrial decide.
 #pragma once
 
 #include <cstdint>
@@ -10,8 +10,15 @@
 #include <vector>
 
 #include "work/evidence.h"
+#include "work/sign_trial.h"
 
 namespace headwater::judging {
+
+enum class Fault : std::uint8_t {
+  kNone,
+  kOpposite,  // Its own steps drive its loss up.
+  kNoise,     // Its work has no mark of true gradients.
+};
 
 class Jury {
  public:
@@ -26,13 +33,24 @@ class Jury {
     std::string site;
     Fault fault = Fault::kNone;
   };
+  // As in work/sign_trial.h. The site is not to be called for so many of its steps.
+  struct Trial {
+    std::string site;
+    double steps = 0;
+  };
+  struct Rulings {
+    std::vector<Finding> findings;
+    std::vector<Trial> trials;
+  };
+  using StandingOf = std::function<Standing(const std::string&)>;
 
-  // Takes one update.
-  void Hear(const std::string& site, const Swatch& swatch, double steps, double tokens,
-            double steps_s, std::optional<double> loss);
+  // Takes one update. Returns whether the next regional model must leave it out: it is a trial's,
+  // and the mean with the neighbours wouldn't take enough of it off the site's weights.
+  bool Hear(const std::string& site, const Swatch& swatch, double steps, double tokens,
+            double steps_s, std::optional<double> loss, std::uint64_t version);
   void Hear(const ForeignWork& work);
   // Call after each round.
-  std::vector<Finding> Review(const std::function<Standing(const std::string&)>& standing);
+  Rulings Review(const StandingOf& standing);
 
   // Null for a site that hasn't worked of late.
   [[nodiscard]] const Evidence* EvidenceOn(const std::string& site) const;
@@ -52,6 +70,9 @@ class Jury {
     double heard_at = 0;                    // The region's step.
     Standing standing = Standing::kCounts;  // In its last stint.
     Evidence evidence;
+    bool is_suspect = false;     // By a stint that has just ended.
+    bool is_outweighed = false;  // By neighbours that oppose it.
+    SignTrial trial;
   };
   // A site that has worked in the region's last stint.
   struct Party {
@@ -71,6 +92,7 @@ class Jury {
   };
   class Panel;
 
+  std::vector<Finding> EndStints(const StandingOf& standing);
   Party PartyOf(const std::string& name, Site& site, Standing standing) const;
   static std::optional<Finding> EndStint(const Party& party, Stint stint);
   [[nodiscard]] Stint StintOf(const Party& party, const Panel& panel) const;

@@ -9,15 +9,17 @@ from local_run import PATIENCE_S, LocalRun, step_until
 
 VALUES = 40_000
 SIGNAL = np.random.default_rng(0).standard_normal(VALUES, np.float32)
+UPHILL = np.random.default_rng(99).standard_normal(VALUES, np.float32)
 
 
 class Member:
-    """Its steps are noise, and `sign` times what all have in common. A wrong sign drives its loss
-    up for as long as its work counts."""
+    """Its steps are noise, and `sign` times what all have in common. With a wrong sign it also runs
+    uphill, in a direction where its loss rises by `slope` for each step."""
 
     def __init__(self, hubs, region, number):
         self.name, self.sign, self.dice = f"site-{number}", 1, np.random.default_rng(number + 1)
-        self.weights, self.loss = np.ones(VALUES, np.float32), 2.0
+        self.weights, self.drift, self.hardness = np.ones(VALUES, np.float32), 0, 0
+        self.slope = 0
         self.site = headwater.ArraySite(
             {"w": self.weights},
             name=self.name,
@@ -27,10 +29,10 @@ class Member:
 
     def step(self):
         noise = self.dice.standard_normal(VALUES, np.float32)
-        self.weights += 1e-4 * (self.sign * SIGNAL + noise)
-        refused = any(each.refusal for each in list(self.site.receipts)[-1:])
-        self.loss = min(1e20, 1.05 * self.loss) if self.sign < 0 and not refused else 2.0
-        self.site.report_loss(self.loss)
+        self.hardness += self.drift
+        height = float(np.mean((self.weights - 1) * UPHILL)) / 1e-4
+        self.site.report_loss(np.exp(min(self.hardness + self.slope * height, 60)))
+        self.weights += 1e-4 * (self.sign * SIGNAL + (self.sign < 0) * UPHILL + noise)
         self.site.step(100)
 
     def newest(self):
@@ -40,6 +42,8 @@ class Member:
 class Run(SharingHubs):
     def __init__(self, root, settings, regions):
         super().__init__(root, settings, stripes=2, regions=[*dict.fromkeys(regions)])
+        # Its versions hold a step or two, and would cut each trial short.
+        self.edit("[promises]\n", "[promises]\nmax_staleness = 100\n")
         self.members = []
 
     def __exit__(self, *_):
@@ -130,22 +134,36 @@ def test_a_site_of_noise_stays_out_through_a_crash_until_it_is_mended_or_trusted
         assert run.named() == [odd]
 
 
+def agree(run, odd):
+    def agreement():
+        run.until(odd, "applied")
+        hubs = objects("status", run.folder, "--region=west")
+        return max(
+            (site["agreement"] or 0 for hub in hubs for site in hub.get("sites", ())), default=0
+        )
+
+    step_until(lambda: agreement() > 0.2)
+
+
 @pytest.mark.parametrize("settings", [LocalRun.QUICK, LocalRun.PLAIN], ids=["default", "plain"])
 def test_a_flipped_region_is_found_by_the_other_regions_work(tmp_path, settings):
     regions = ["north", "east", "south", "west"]
     with Run(tmp_path / "run", settings, regions) as run:
         odd = run.join(regions)
-
-        def agreement():
-            run.until(odd, "applied")
-            hubs = objects("status", run.folder, "--region=west")
-            return max(
-                (site["agreement"] or 0 for hub in hubs for site in hub.get("sites", ())), default=0
-            )
-
-        step_until(lambda: agreement() > 0.2)
-        odd.sign = -1
+        agree(run, odd)
+        odd.sign, odd.slope = -1, 0.05
         run.until(odd, "the opposite")
-        odd.sign = 1
+        odd.sign, odd.slope = 1, 0
         run.until(odd, "applied")
         assert run.named() == [odd]
+
+
+def test_a_region_whose_data_keeps_getting_harder_loses_no_work(tmp_path):
+    regions = ["north", "east", "south", "west"]
+    with Run(tmp_path / "run", LocalRun.QUICK, regions) as run:
+        odd = run.join(regions)
+        agree(run, odd)
+        odd.sign, odd.slope, odd.drift = -1, 0, 0.05
+        run.step_until(lambda: odd.hardness > 200 * odd.drift)
+        run.until(odd, "applied")
+        assert not run.named()

@@ -161,6 +161,15 @@ TEST_F(RegionalModelTest, WeighsByTokensAStepWhetherGatheredOrNot) {
   EXPECT_EQ(delta.seconds, 1.5);
 }
 
+TEST_F(RegionalModelTest, ATrialsRoundIsWhollyInTheDeltaAndNotInTheModel) {
+  Start(32);
+  Gather(UpdateOf(All(1), 1));
+  proto::RegionPass pass = model_->Fold(std::vector{UpdateOf(All(3), 1)}, 1, {});
+  pass.set_delta_only(true);
+  EXPECT_EQ(Run(pass).value().outcomes.at(1).share, 0.5F);
+  EXPECT_THAT(Vectors(), testing::Pair(Each(2), Each(0)));
+}
+
 TEST_F(RegionalModelTest, ACloseSeesWholeRoundsOnly) {
   Start(32);
   Fold({UpdateOf(All(1), 1)}, 1);

@@ -391,6 +391,29 @@ TEST_F(TwoInFlight, TheSecondWaitsUntilTheFirstIsReleased) {
   EXPECT_THAT(NextClose(), testing::ElementsAre(0));
 }
 
+TEST(Rounds, ADeferredSiteHoldsNobodyUpAndIsCalledAfterItsStepsOrVersionsOrWhenItLeaves) {
+  const std::vector<std::function<void(Clockwork&)>> endings{
+      [](Clockwork& region) { region.RunFor(20s); },
+      [](Clockwork& region) { region.rounds.OnVersion(); },
+      [](Clockwork& region) { region.rounds.Hurry(0); }};
+  for (const std::size_t count : {1, 3}) {
+    for (const auto& end : endings) {
+      Clockwork region(std::vector<Duration>(count, 1s), 10ms);
+      region.RunFor(20s);
+      region.rounds.Defer(0, 40, 2);
+      region.RunFor(2s);
+      const std::vector<Clockwork::Site> before = region.sites;
+      region.rounds.OnVersion();
+      region.RunFor(20s);
+      EXPECT_EQ(region.sites[0].delivered, before[0].delivered);
+      EXPECT_EQ(region.sites.back().delivered - before.back().delivered, count > 1 ? 5 : 0);
+      end(region);
+      region.RunFor(5s);
+      EXPECT_GT(region.sites[0].delivered, before[0].delivered);
+    }
+  }
+}
+
 TEST(Rounds, OnlyOthersInQuarantineWaitForASiteInQuarantine) {
   for (const bool both : {false, true}) {
     Rounds rounds(1);

@@ -56,7 +56,7 @@ class Trial {
         if (site == aside) return Jury::Standing::kAside;
         return broken.contains(site) ? Jury::Standing::kBroken : Jury::Standing::kCounts;
       };
-      for (const auto& [site, fault] : jury.Review(standing)) {
+      for (const auto& [site, fault] : jury.Review(standing).findings) {
         ++findings;
         if (broken.erase(site) == 0) broken[site] = fault;
       }
@@ -91,7 +91,7 @@ class Trial {
       if (std::abs(momentum) < site.least) momentum = 0;
     }
     jury.Hear(std::to_string(number), momenta_[number], site.steps, site.steps * site.tokens,
-              site.steps / site.rounds, site.loss);
+              site.steps / site.rounds, site.loss, /*version=*/0);
   }
 
   int round_ = 0;
@@ -101,21 +101,20 @@ class Trial {
   std::vector<Swatch> momenta_;
 };
 
-TEST(Jury, ABrokenSiteIsFoundStaysOutAndComesBackOnceMended) {
+TEST(Jury, ANoisySiteIsFoundStaysOutAndComesBackOnceMended) {
   for (const std::size_t count : {3, 14}) {
-    for (const auto& [common, fault] : {std::pair(-0.3F, Fault::kOpposite), {0, Fault::kNoise}}) {
-      for (const int sound_steps : {40, 160}) {
-        Trial trial(count);
-        trial.Run(sound_steps);
-        trial.sites[1].common = common;
-        trial.Run(60);
-        EXPECT_THAT(trial.broken, ElementsAre(Pair("1", fault))) << count << " " << sound_steps;
-        trial.Run(100);
-        trial.sites[1] = {};
-        trial.Run(80);
-        EXPECT_THAT(trial.broken, IsEmpty());
-        EXPECT_EQ(trial.findings, 2);
-      }
+    for (const int sound_steps : {40, 160}) {
+      Trial trial(count);
+      trial.Run(sound_steps);
+      trial.sites[1].common = 0;
+      trial.Run(60);
+      EXPECT_THAT(trial.broken, ElementsAre(Pair("1", Fault::kNoise)))
+          << count << " " << sound_steps;
+      trial.Run(100);
+      trial.sites[1] = {};
+      trial.Run(80);
+      EXPECT_THAT(trial.broken, IsEmpty());
+      EXPECT_EQ(trial.findings, 2);
     }
   }
 }
@@ -132,19 +131,6 @@ TEST(Jury, ARegionOfNoiseIsFoundOnlyIfTheOtherRegionsAgree) {
       EXPECT_EQ(trial.findings, trial.broken.size());
     }
   }
-}
-
-TEST(Jury, TheOtherRegionsSaveASoundSiteAmongBrokenNeighbours) {
-  Trial trial(3);
-  trial.others_agree = 0.3;
-  trial.Run(40);
-  trial.sites[1] = trial.sites[2] = {.common = -0.5F};
-  trial.sites[0].common = 0.5F;
-  trial.Run(60);
-  trial.sites[1].climb = trial.sites[2].climb = 0.5;
-  trial.Run(30);
-  EXPECT_THAT(trial.broken, ElementsAre(Pair("1", Fault::kOpposite), Pair("2", Fault::kOpposite)));
-  EXPECT_EQ(trial.findings, 2);
 }
 
 // Each site's data may be the common one, another, one that the model knows, or one that the peers
@@ -241,18 +227,16 @@ TEST(Jury, ThreeStepsOfASlowSiteShowNoWrongSign) {
   EXPECT_EQ(trial.findings, 0);
 }
 
-TEST(Jury, ASlowBrokenSiteIsFoundAndReleasedInAsManyOfItsOwnSteps) {
-  for (const auto& [common, fault] : {std::pair(-0.3F, Fault::kOpposite), {0, Fault::kNoise}}) {
-    Trial trial(3);
-    trial.sites[0].rounds = 4;
-    trial.Run(4 * 40);
-    trial.sites[0].common = common;
-    trial.Run(4 * 60);
-    EXPECT_THAT(trial.broken, ElementsAre(Pair("0", fault)));
-    trial.sites[0] = {.rounds = 4};
-    trial.Run(4 * 80);
-    EXPECT_THAT(trial.broken, IsEmpty());
-  }
+TEST(Jury, ASlowNoisySiteIsFoundAndReleasedInAsManyOfItsOwnSteps) {
+  Trial trial(3);
+  trial.sites[0].rounds = 4;
+  trial.Run(4 * 40);
+  trial.sites[0].common = 0;
+  trial.Run(4 * 60);
+  EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kNoise)));
+  trial.sites[0] = {.rounds = 4};
+  trial.Run(4 * 80);
+  EXPECT_THAT(trial.broken, IsEmpty());
 }
 
 TEST(Jury, SitesThatLeftInTheMiddleOfAStintDoNotEndTheReviews) {
@@ -328,8 +312,23 @@ TEST(Jury, AWeakDirectionOfItsOwnIsNotNoise) {
   }
 }
 
+TEST(Jury, NoiseFromTheFirstStepIsFoundIfTheNeighboursWorkLowersItsLossAsTheirOwn) {
+  const Trial::Site learns{.loss = 5, .climb = -0.05};
+  const std::vector<Trial::Site> odd{{.common = 0, .loss = 5, .climb = -0.05},
+                                     {.common = 0, .loss = 3},
+                                     {.common = 0, .loss = 50, .climb = -0.5},
+                                     {.common = 0, .own = 0.3F, .loss = 5, .climb = -0.05},
+                                     {.common = 0, .loss = 5, .climb = -0.05, .grain = 0.7F}};
+  for (const Trial::Site& site : odd) {
+    Trial trial(3);
+    trial.sites = {site, learns, learns};
+    trial.Run(120);
+    EXPECT_EQ(trial.findings, &site == odd.data() ? 1 : 0) << &site - odd.data();
+  }
+}
+
 // A sound site sends the same if its inputs are white, and the model already fits its data.
-TEST(Jury, KnownBugNoiseFromTheFirstStepIsFound) {
+TEST(Jury, KnownBugNoiseFromTheFirstStepIsFoundThoughTheLossIsFlat) {
   Trial trial(3);
   trial.sites[0].common = 0;
   trial.Run(100);
@@ -358,33 +357,8 @@ TEST(Jury, NoiseThatLeavesManyValuesUnmovedIsNotReleased) {
   EXPECT_EQ(trial.findings, 1);
 }
 
-// As measured in transformers: it holds a course of its own, and its loss rises by a tenth a step.
+// It holds a course of its own, and its loss rises by a tenth a step.
 constexpr Trial::Site kRunsOff{.common = -0.2F, .own = 1, .climb = 0.5};
-
-TEST(Jury, AFlippedSiteThatRunsOffAtOnceIsFound) {
-  Trial trial(3);
-  trial.Run(40);
-  trial.sites[0] = {.common = -0.8F, .own = 1, .climb = 0.3};
-  trial.Run(28);
-  EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kOpposite)));
-}
-
-TEST(Jury, AFlippedRegionThatRunsOffStaysOutOnlyIfThatLowersItsLoss) {
-  for (const std::size_t count : {1, 3}) {
-    for (const bool lowers : {true, false}) {
-      Trial trial(count);
-      trial.others_agree = 0.15;
-      trial.Run(40);
-      std::ranges::fill(trial.sites, kRunsOff);
-      trial.Run(24);
-      ASSERT_EQ(trial.broken.size(), count);
-      for (Trial::Site& site : trial.sites)
-        site = {.common = -0.02F, .own = 1, .loss = lowers ? 4.2 : site.loss};
-      trial.Run(160);
-      EXPECT_EQ(trial.findings, (lowers ? 1 : 2) * count);
-    }
-  }
-}
 
 TEST(Jury, ALossThatClimbsIsNoFaultIfAllHaveItOrNobodyOpposesTheSite) {
   for (const bool all : {true, false}) {
@@ -398,13 +372,13 @@ TEST(Jury, ALossThatClimbsIsNoFaultIfAllHaveItOrNobodyOpposesTheSite) {
   }
 }
 
-TEST(Jury, ALossThatJumpsFarIsAFaultOnlyIfItGoesOnUp) {
+TEST(Jury, ALossThatJumpsFarIsNoFaultHoweverItGoesOn) {
   for (const double climb : {0.3, 0.0, -0.1}) {
     Trial trial(3);
     trial.Run(40);
     trial.sites[0] = {.common = -0.8F, .own = 1, .loss = 15, .climb = climb};
     trial.Run(60);
-    EXPECT_EQ(trial.findings, climb > 0 ? 1 : 0) << climb;
+    EXPECT_EQ(trial.findings, 0) << climb;
   }
 }
 
@@ -428,61 +402,13 @@ TEST(Jury, ASiteThatBlendsInHarderDataIsNotRefused) {
   }
 }
 
-TEST(Jury, AFlipIsFoundAtASiteThatHasBlendedInHarderData) {
-  Trial trial(3);
-  trial.Run(40);
-  trial.sites[0] = {.own = 1, .climb = 0.1};
-  trial.Run(40);
-  trial.sites[0] = {.common = -0.8F, .own = 1, .climb = 0.5};
-  trial.Run(32);
-  EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kOpposite)));
-}
-
 // Its target moves away from its neighbours' in every step, and the model can't keep up.
-TEST(Jury, KnownBugDataThatKeepsDriftingAwayIsNoFault) {
+TEST(Jury, DataThatKeepsDriftingAwayIsNoFault) {
   Trial trial(3);
   trial.Run(40);
   trial.sites[0] = {.common = -0.5F, .own = 0.5F, .climb = 0.1};
   trial.Run(60);
-  KnownBug([&] { EXPECT_EQ(trial.findings, 0); });
-}
-
-// A sound site sends the same if it turns to data that its peers have been undoing.
-TEST(Jury, KnownBugAFlippedSiteThatReportsNoLossIsFound) {
-  Trial trial(3);
-  trial.Run(40);
-  trial.sites[0] = {.common = -0.3F, .loss = std::nullopt};
-  trial.Run(100);
-  EXPECT_TRUE(trial.jury.EvidenceOn("0")->is_low());
-  KnownBug([&] { EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kOpposite))); });
-}
-
-// A sound site sends the same if its peers undo its data. Its loss is flat too.
-TEST(Jury, KnownBugAWrongSignFromTheFirstStepIsFoundThoughTheLossIsFlat) {
-  Trial trial(3);
-  trial.sites[1].common = -0.3F;
-  trial.Run(100);
-  KnownBug([&] { EXPECT_THAT(trial.broken, ElementsAre(Pair("1", Fault::kOpposite))); });
-}
-
-TEST(Jury, KnownBugAFlippedRegionIsFoundThoughItsLossIsFlat) {
-  Trial trial(1);
-  trial.others_agree = 0.25;
-  trial.Run(40);
-  trial.sites[0].common = -0.15F;
-  trial.Run(160);
-  KnownBug([&] { EXPECT_EQ(trial.broken.size(), 1U); });
-}
-
-// A slow site's gradients are of older weights, so it agrees less, and is a fainter mirror.
-TEST(Jury, KnownBugASlowSiteThatAgreedLessIsFoundOnceItFlips) {
-  Trial trial(3);
-  trial.sites[0] = {.common = 0.08F, .rounds = 3};
-  trial.Run(3 * 40);
-  trial.sites[0].common *= -1;
-  trial.Run(3 * 100);
-  EXPECT_LT(trial.jury.EvidenceOn("0")->agreement().value_or(Reading()).own, -0.1);
-  KnownBug([&] { EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kOpposite))); });
+  EXPECT_EQ(trial.findings, 0);
 }
 
 TEST(Swatch, PatchesLieInBlocksOfTheirOwnWithinTheParameters) {

@@ -15,6 +15,7 @@
 #include "region/head/screen.h"
 #include "region/regional_tier.h"
 #include "work/books.h"
+#include "work/lateness.h"
 #include "work/step_count.h"
 #include "work/tally.h"
 #include "work/weigher.h"
@@ -72,6 +73,12 @@ class OpenDelta {
   [[nodiscard]] bool round_has_work() const;
   // Whether it took work before Grant that the whole ledger would have had it refuse or limit.
   [[nodiscard]] bool misjudged() const { return misjudged_; }
+  // How many versions may come while a site keeps its work, if that is to count in full. Any work
+  // may see one.
+  [[nodiscard]] std::uint64_t spare_versions(std::uint64_t version) const {
+    const std::uint64_t lag = AgeOf(version, std::max({version + 1, newest_, after_unjudged_}));
+    return std::max(max_staleness_, lag + 2) - lag - 1;
+  }
   // Empty until it holds an update.
   [[nodiscard]] std::optional<std::uint64_t> base() const;
   [[nodiscard]] double counted_steps() const { return open_ ? open_->counted_steps : 0; }

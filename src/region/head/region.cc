@@ -222,6 +222,7 @@ void Region::OnAdopted(const std::shared_ptr<const Layout>& layout, const Versio
   }
   membership_.Revise().Recovered();
   model_due_ = true;
+  rounds_.OnVersion();
   if (model_.versions_unpublished() > 1) rounds_.CutShort();
 }
 
@@ -296,7 +297,9 @@ void Region::RunRounds(Instant now) {
   if (!effects.gather.empty()) Gather(collect(effects.gather), now);
   if (!effects.close) return;
   Fold(collect(effects.close->deliveries), effects.close->seconds, now);
-  ward_.Review();
+  for (const auto& [name, steps] : ward_.Review()) {
+    if (const auto site = roster_.Named(name)) rounds_.Defer(*site, steps, model_.spare_versions());
+  }
 }
 
 bool Region::Seated(const std::string& name) const {
@@ -310,14 +313,17 @@ void Region::Gather(std::vector<SiteUpdate> updates, Instant now) {
 }
 
 void Region::Fold(std::vector<SiteUpdate> updates, double seconds, Instant closed_at) {
-  passes_.Add({[this, updates = std::move(updates), seconds, closed_at] {
-                 return model_.Fold(updates, seconds, closed_at,
-                                    may_thin_ && rounds_.plan().thin());
-               },
-               [this, seconds](const Pass& pass, Instant now) {
-                 spdlog::debug("round {} took {:.3f} s", pass.round(), seconds);
-                 rounds_.Folded(now);
-               }});
+  passes_.Add(
+      {[this, updates = std::move(updates), seconds, closed_at, trial = ward_.heard_trial()] {
+         Pass pass = model_.Fold(updates, seconds, closed_at, may_thin_ && rounds_.plan().thin());
+         // Only versions bring such work back into the regional model.
+         pass.set_delta_only(trial && in_touch());
+         return pass;
+       },
+       [this, seconds](const Pass& pass, Instant now) {
+         spdlog::debug("round {} took {:.3f} s", pass.round(), seconds);
+         rounds_.Folded(now);
+       }});
 }
 
 void Region::CopyModel() {

@@ -82,6 +82,9 @@ class RegionalModel {
 
   [[nodiscard]] double open_steps() const { return delta_.counted_steps(); }
   [[nodiscard]] double open_step_s() const { return delta_.step_s(); }
+  [[nodiscard]] std::uint64_t spare_versions() const {
+    return delta_.spare_versions(version_.number);
+  }
   // How far the newest P is behind R.
   [[nodiscard]] std::uint64_t versions_unpublished() const {
     return version_.number - label_.version.number;

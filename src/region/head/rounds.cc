@@ -28,6 +28,7 @@ constexpr std::uint64_t kLeastCredit = 8;
 constexpr std::uint64_t kMostCredit = 64;
 // Sites that follow the run's schedule are within about a version of each other.
 constexpr int kMostStepsHeld = 16;
+constexpr double kLongestDeferralSeconds = 3600;
 
 Duration TimeToHang(Duration step) { return std::max(kShortestHang, kStepsUntilHung * step); }
 
@@ -70,6 +71,10 @@ bool Rounds::may_call(const Seat& seat) const {
   return intake_ == Intake::kAll || (intake_ == Intake::kLeavingSites && seat.hurried);
 }
 
+bool Rounds::is_deferred(const Seat& seat) const {
+  return !seat.hurried && seat.deferred_versions > 0 && advanced_at_ < seat.deferred_until;
+}
+
 bool Rounds::may_upload(const Seat& seat, Instant now) const {
   return may_call(seat) || now < last_credit_by_;
 }
@@ -96,6 +101,20 @@ void Rounds::Pace(SiteId site, Duration step) {
 }
 
 void Rounds::Hurry(SiteId site) { seats_.at(site).hurried = true; }
+
+void Rounds::Defer(SiteId site, double steps, std::uint64_t versions) {
+  if (!seated(site)) return;
+  Seat& seat = seats_.at(site);
+  const double seconds = steps * ToSeconds(seat.step.value_or(typical_step()));
+  seat.deferred_until = advanced_at_ + FromSeconds(std::min(seconds, kLongestDeferralSeconds));
+  seat.deferred_versions = versions;
+}
+
+void Rounds::OnVersion() {
+  for (auto& [site, seat] : seats_) {
+    if (seat.deferred_versions > 0) --seat.deferred_versions;
+  }
+}
 
 void Rounds::Offered(SiteId site, Instant now) {
   Seat& seat = seats_.at(site);
@@ -214,6 +233,7 @@ std::optional<Instant> Rounds::call_time(SiteId site, const Seat& seat) const {
   if (seat.hurried) {
     return seat.delivered_for < round_ && !folding_ ? std::optional(last_close_) : std::nullopt;
   }
+  if (is_deferred(seat)) return seat.deferred_until;
   const std::uint64_t round = next_round_of(seat);
   // A hub that is held up collects no more than two updates of a site.
   if (round > round_ + (folding_ ? 0 : 1)) return std::nullopt;
@@ -232,7 +252,8 @@ bool Rounds::may_yet_deliver(SiteId site, const Seat& seat) const {
   }
   // One that hasn't answered an earlier round's call is stuck.
   if (seat.stage == Stage::kCalled) return seat.called_for >= round_;
-  return seat.stage != Stage::kIdle || (seat.called_for < round_ && may_call(seat));
+  return seat.stage != Stage::kIdle ||
+         (seat.called_for < round_ && may_call(seat) && !is_deferred(seat));
 }
 
 bool Rounds::ready_to_close(Instant now) const {

@@ -59,6 +59,10 @@ class Rounds {
   void Hurry(SiteId site);
   // Such a site is called as any other, but neither its peers nor a closing version wait for it.
   void SetQuarantined(SiteId site, bool quarantined) { seats_.at(site).quarantined = quarantined; }
+  // The site's next call waits for so many of its steps, or of versions if those come sooner. That
+  // is unless it is leaving.
+  void Defer(SiteId site, double steps, std::uint64_t versions);
+  void OnVersion();
 
   // A called site answers with one of these two.
   void Offered(SiteId site, Instant now);
@@ -107,6 +111,8 @@ class Rounds {
     Instant offered_at;
     std::optional<Duration> upload;  // From its last offer until that update was in.
     Instant hung_at;                 // Unless it answers its last call.
+    Instant deferred_until;
+    std::uint64_t deferred_versions = 0;
   };
   struct Staged {
     SiteId site;
@@ -114,6 +120,7 @@ class Rounds {
   };
 
   [[nodiscard]] bool may_call(const Seat& seat) const;
+  [[nodiscard]] bool is_deferred(const Seat& seat) const;
   [[nodiscard]] bool may_upload(const Seat& seat, Instant now) const;
   [[nodiscard]] std::uint64_t next_round_of(const Seat& seat) const;
   // Whether every step is an update, and their transfers fill much of the time.

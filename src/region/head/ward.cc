@@ -26,7 +26,8 @@ std::set<std::string> BrokenIn(const Quarantines& ledger, RegionId region) {
 
 const char* Explain(Fault fault) {
   if (fault == Fault::kOpposite)
-    return "its updates are the opposite of its peers'; check the sign of its loss and gradients";
+    return "its steps raise its own loss, the opposite of training; check the sign of its loss and "
+           "gradients";
   if (fault == Fault::kNoise) return "its updates are only noise; check its GPUs and gradients";
   return "its updates have not agreed with its peers' since it was found broken";
 }
@@ -51,14 +52,15 @@ void Ward::SetLedger(std::shared_ptr<const Quarantines> ledger) {
 void Ward::Hear(std::span<const SiteUpdate> updates) {
   for (const SiteUpdate& update : updates) {
     if (!update.squares.finite) continue;
-    jury_.Hear(update.site, JoinPatches(update.squares.patches), static_cast<double>(update.steps),
-               static_cast<double>(update.tokens), 1 / update.step_s, update.loss);
+    heard_trial_ |= jury_.Hear(
+        update.site, JoinPatches(update.squares.patches), static_cast<double>(update.steps),
+        static_cast<double>(update.tokens), 1 / update.step_s, update.loss, update.base_version);
   }
 }
 
-void Ward::Review() {
-  const std::vector<Jury::Finding> findings =
-      jury_.Review(std::bind_front(&Ward::StandingOf, this));
+std::vector<Jury::Trial> Ward::Review() {
+  heard_trial_ = false;
+  const auto [findings, trials] = jury_.Review(std::bind_front(&Ward::StandingOf, this));
   for (const auto& [site, fault] : findings) {
     if (fault == Fault::kNone) {
       broken_.erase(site);
@@ -69,6 +71,7 @@ void Ward::Review() {
     }
   }
   if (!findings.empty()) ListWishes();
+  return trials;
 }
 
 std::string Ward::Reason(const std::string& site) const {

@@ -24,8 +24,10 @@ class Ward {
   void SetLedger(std::shared_ptr<const Quarantines> ledger);
   void Hear(const ForeignWork& work) { jury_.Hear(work); }
   void Hear(std::span<const SiteUpdate> updates);
-  // Call once it has heard all of a round's updates.
-  void Review();
+  // Call once it has heard all of a round's updates. Returns the trials that begin.
+  std::vector<judging::Jury::Trial> Review();
+  // Whether the next regional model must leave out one of those that it has heard since.
+  [[nodiscard]] bool heard_trial() const { return heard_trial_; }
 
   // Why the site's updates are refused. Empty unless it is in quarantine.
   [[nodiscard]] std::string Reason(const std::string& site) const;
@@ -46,6 +48,7 @@ class Ward {
   RegionId self_;
   std::shared_ptr<const Quarantines> ledger_ = std::make_shared<Quarantines>();
   judging::Jury jury_;
+  bool heard_trial_ = false;
   std::map<std::string, judging::Fault> broken_;  // With kNone, an earlier head has found it.
   std::shared_ptr<const proto::QuarantineList> wishes_;
 };

@@ -58,7 +58,7 @@ void RegionalVectors::MixSnapshots(std::span<const WeightedUpdate> updates, bool
 }
 
 EncodedModel RegionalVectors::Fold(std::span<const WeightedUpdate> updates, float gathered_weight,
-                                   std::span<const float> decay, bool thin) {
+                                   std::span<const float> decay, bool thin, bool delta_only) {
   const Codec codec = thin ? Codec{kThinModelBits} : codec_;
   Scale(gathered_weight, writers_);
   MixSnapshots(updates, /*ends=*/true);
@@ -70,7 +70,8 @@ EncodedModel RegionalVectors::Fold(std::span<const WeightedUpdate> updates, floa
                 // In parts, so that the step is still in the cache for the second vector.
                 for (Range part; part.end() < made.size();) {
                   part = {part.end(), std::min(kRunValues, made.size() - part.end())};
-                  AddScaled(part.Of(made), 1, part.Of(local.Of(shared_.regional())));
+                  if (!delta_only)
+                    AddScaled(part.Of(made), 1, part.Of(local.Of(shared_.regional())));
                   AddScaled(part.Of(made), 1, part.Of(local.Of(shared_.progress())));
                 }
               });

@@ -27,8 +27,9 @@ class RegionalVectors {
 
   // With the step s that RoundSteps makes:  R += s;  A += s;  P += Q(R - P).  Returns Q(R - P).
   // For buffers, A and R take the round's snapshot, and P = R, by writes.
+  // With `delta_only`, R lacks s until the next predictions draw it in from A.
   EncodedModel Fold(std::span<const WeightedUpdate> updates, float gathered_weight,
-                    std::span<const float> decay, bool thin = false);
+                    std::span<const float> decay, bool thin = false, bool delta_only = false);
   // P = R.
   void PublishExactly();
   // R = `model`.

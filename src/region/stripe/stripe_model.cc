@@ -53,8 +53,9 @@ StripeModel::Done StripeModel::Run(const Work& work, Floats kept) {
     vectors.Gather(work.updates);
   } else if (pass.kind() == Pass::FOLD) {
     const std::vector<float> reported(pass.decay().begin(), pass.decay().end());
-    done.model = std::make_shared<EncodedModel>(vectors.Fold(
-        work.updates, pass.gathered_weight(), decay_.Take(reported, gain_), pass.thin()));
+    done.model = std::make_shared<EncodedModel>(vectors.Fold(work.updates, pass.gathered_weight(),
+                                                             decay_.Take(reported, gain_),
+                                                             pass.thin(), pass.delta_only()));
   } else if (pass.kind() == Pass::COPY) {
     done.model = std::make_shared<EncodedModel>(
         vectors.EncodePublished(pass.portion(), std::max(1U, pass.portions())));
