@@ -54,6 +54,7 @@ typedef Head {
   bool blank;
   bool voted;
   bool vouched;
+  bool yielded;     /* It stopped as a voter, and has its counter still. */
   bool outbids;     /* It is vouched for by its counter, and not by an operator. */
   bool takes_over;  /* It was empty when it claimed, and has not voted since. */
   byte epochs[N];   /* The newest that it knows of each replica. */
@@ -71,6 +72,7 @@ hidden byte x, y, count, doubtful, blanks, pick, team, digit;
 hidden byte sure, any;
 
 inline begin_round(whose, next) {
+  head[whose].yielded = COUNTERS && next == stopped && (head[whose].yielded || head[whose].stage == voting);
   head[whose].stage = next;
   head[whose].vouched = head[whose].vouched && next == claiming;
   head[whose].outbids = head[whose].outbids && next == claiming;
@@ -231,7 +233,7 @@ init {
             begin_round(h, voting); check();
 #else
             /* A head whose counter proves its disk needs no word. */
-            any = head[h].stage == voting && head[h].tenure >= head[h].tenures[h % N];
+            any = (head[h].stage == voting || head[h].yielded) && head[h].tenure >= head[h].tenures[h % N];
             begin_round(h, announcing);
             head[h].vouched = any && other; head[h].outbids = any && other;
 #endif
@@ -251,6 +253,7 @@ init {
           !head[h].vouched && (!RIVAL(h).vouched || RIVAL(h).outbids) && TAKES_WORD(h) ->
           d_step {
             words++;
+            RIVAL(h).yielded = RIVAL(h).yielded && !head[h].takes_over;
             /* Rule: with spares, a word doesn't end the rounds. */
 #ifdef VOUCH_AT_ONCE
             begin_round(h, voting); check();

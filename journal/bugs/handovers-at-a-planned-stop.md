@@ -26,7 +26,17 @@ A turn ends when the region votes again under a new grant, and agendas carry it 
 
 Every wait ends. A voter that has been silent for 10 s isn't waited for, nor a spare after 60 s, nor a voter that is heard but hasn't voted in 5 minutes. A head whose spare stops goes at once.
 
-**Cost.** A stop takes a round trip longer. Stopping a whole run region by region, with each head before its spare, takes up to 10 s longer.
+**What failed.** An independent test broke this fix twice.
+
+- Only one of three heads had a spare, and all were stopped. That head waited and worked while the others left, and lost its work. Voters that stop without a turn now stay while the waiting heads need them,
+  and those heads stop with them if no majority would remain. `test_a_head_that_waits_for_its_turn_gets_its_work_judged_before_the_majority_stops` shows it.
+- Spares came up just after the SIGTERM, so no head had asked, and all handed over. Such a head now starts again and asks, which costs it one start. A drained head doesn't, since that would end its drain.
+  `LifeCycle.AStopThatIsPutOffHandsNothingOverAndStartsAgain` covers the restart.
+
+Our own trials found two older bugs. A head without a vote waited a minute for a spare that had no leader, and exited with 1 (`test_a_head_without_a_vote_waits_for_no_spare_once_the_majority_is_gone`).
+And `promote` gave up if its first hub was stopping. It now asks again until its timeout, which has no test.
+
+**Cost.** A stop takes a round trip longer. Stopping a whole run machine by machine, with each head before its spare, took 25 s longer.
 
 **What is left.** Heads that crash can't queue, and no fix is possible for them. Let the heads of a and b be gone, and their spares hear c. Either the heads are dead, or they choose versions behind a cut, as P7 demands.
 The spares and c hear the same in both cases, so going on would fork the second.

@@ -21,8 +21,12 @@ The spare's claim reaches one replica, and the other is down. The spare is vouch
 
 **A third fix.** We had concluded that the head must tell those cases apart, and so needs the spare's word. But the spare can rule its own case out. The head now outbids, and a spare that has claimed and not yet voted
 takes an operator's word only while every other machine says that it has given up stripe 0, and with that its counter. Such a spare already had to hear all machines, unless it had a grant.
-Spin holds with two starts and two words (260,138 states), and with four voters and one word (9.4 million). A search of three starts didn't finish in 15 minutes.
+Spin holds with two starts and two words (260,138 states), and with four voters and one word (9.4 million). A search of three starts and one word didn't finish in 15 minutes.
 The test is `Recovery.AHeadThatReturnsJustAfterItsSpareHasAnnouncedItselfVotesInABareMajority`. It costs one stored flag.
+
+**A fourth fix.** The simulator stopped a run during a planned handover. The spare's old disk knew of a dead machine's announcement in another region, whose sound head yielded to it, and then counted as restarted.
+A head that yields to a mere announcement now keeps its counter, so its next start outbids. Spin holds with three starts and no word (18.7 million states).
+The test is `Recovery.AHeadThatYieldedToADeadSparesAnnouncementVotesAgainInABareMajority`.
 
 **What is left.** The third replica dies after it has answered the announcement, and before it answers the claim. The second replica then knows the spare's tenure, so the head can't tell that the spare never voted.
 The spare can't finish, since a claim must outlive any one disk. `Recovery.KnownBugASpareVotesThoughTheThirdVoterDiesDuringItsLastRound` is expected to fail.

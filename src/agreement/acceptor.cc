@@ -70,8 +70,8 @@ void Acceptor::BeginAgain() {
   const Seating& seating = ledger_.seating();
   // A change that recovery found as a vote may have been chosen long before. This hub may then have
   // voted among the new voters, and forgotten that.
-  const bool forgot_nothing =
-      record_.recovered() && record_.doubtful_index() < seating.changed_at[record_.changes()];
+  const bool forgot_nothing = record_.recovered() && !retired_ &&
+                              record_.doubtful_index() < seating.changed_at[record_.changes()];
   const bool of_other_machine = SeatedElsewhere();
   unseated_ = of_other_machine && !TookOverDuringChange();
   proto::AcceptorRecord next;

@@ -37,7 +37,9 @@ class Acceptor {
   [[nodiscard]] const Ledger& ledger() const { return ledger_; }
   [[nodiscard]] const proto::AcceptorRecord& record() const { return record_; }
   // Whether its promises and votes count.
-  [[nodiscard]] bool voter() const { return replica() && record_.recovered(); }
+  [[nodiscard]] bool voter() const { return replica() && record_.recovered() && !retired_; }
+  // This process never votes again, whatever its disk says.
+  void Retire() { retired_ = true; }
   // Whether it can also give one without waiting for another machine.
   [[nodiscard]] bool can_promise() const { return voter() && host_.HasWitnesses(); }
 
@@ -132,6 +134,7 @@ class Acceptor {
   std::string outdated_;
   bool unsaved_ = false;
   bool unseated_ = false;
+  bool retired_ = false;
 };
 
 }  // namespace headwater::paxos

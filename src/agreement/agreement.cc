@@ -333,7 +333,7 @@ bool Agreement::may_vote() const { return roles_->acceptor.voter(); }
 bool Agreement::voting() const { return roles_->acceptor.replica() && fit_to_vote(); }
 
 bool Agreement::fit_to_vote() const {
-  return recovered() && roles_->acceptor.record().recovered() &&
+  return recovered() && roles_->acceptor.record().recovered() && !displaced() &&
          ledger().lacked_chapters().empty() && roles_->acceptor.outdated().empty();
 }
 

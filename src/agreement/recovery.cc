@@ -32,7 +32,11 @@ Recovery::Recovery(Acceptor& acceptor, DiskTrust trust, std::optional<MachineId>
       process_(acceptor.Random()),
       intact_(acceptor.voter()),
       roll_call_(acceptor) {
-  if (!acceptor.replica() || intact_) return;
+  if (!acceptor.replica()) return;
+  if (intact_) {
+    if (!acceptor.mending()) NoticeOwnPast(/*has_served=*/false);
+    return;
+  }
   // The first start may outlast a process, or a boot.
   const proto::AcceptorRecord& record = acceptor.record();
   const bool formatted = record.epoch() == 0 && !record.blank() &&
@@ -122,11 +126,13 @@ bool Recovery::NoticeLostTenure() {
   return true;
 }
 
-// That machine came after this process, and outbidding it would go on for ever.
+// That machine came after this process, and outbidding it would go on for ever. But it may be
+// long dead, so the disk keeps its standing for the next process.
 void Recovery::Yield() {
   displaced_ = true;
   vouched_ = false;
-  acceptor_.Edit().set_recovered(false);
+  acceptor_.Retire();
+  if (acceptor_.record().blank()) acceptor_.Edit().set_recovered(false);
   acceptor_.Save();
   Begin(Stage::kDone);
 }

@@ -102,11 +102,17 @@ class Machine final : public Hub {
   }
 
   bool AskForTurn() override {
-    if (peers_->HolderOf(0) != options_.machine || !peers_->HearsWillingSpare()) return true;
+    const bool heads = peers_->HolderOf(0) == options_.machine;
+    const bool has_spare = peers_->HearsWillingSpare();
     const std::scoped_lock lock(mutex_);
-    if (life_.over()) return true;
-    // A worker's stop makes the head start again.
-    return host_ != nullptr ? host_->AskForTurn() : Clock::now() >= may_start_until_;
+    if (turn_ != Turn::kAwaited || life_.over()) return true;
+    if (!heads || !has_spare) {
+      // A new start would end a drain.
+      turn_ = heads && host_ != nullptr && !host_->status().drained ? Turn::kSkipped : Turn::kOver;
+    } else if (host_ != nullptr ? host_->AskForTurn() : Clock::now() >= may_start_until_) {
+      turn_ = Turn::kOver;
+    }
+    return turn_ != Turn::kAwaited;
   }
 
   std::optional<Status> Leave() override {
@@ -123,6 +129,18 @@ class Machine final : public Hub {
   }
 
  private:
+  enum class Turn : std::uint8_t { kAwaited, kSkipped, kOver };
+
+  // A spare that has come up during a head's stop would take its vote out of turn. So the head
+  // starts again, as after a worker's stop, and asks.
+  void MindLateSpare(const Ending& ending) {
+    if (ending.loses_work || !peers_->HearsWillingSpare()) return;
+    const std::scoped_lock lock(mutex_);
+    if (turn_ != Turn::kSkipped) return;
+    turn_ = Turn::kAwaited;
+    life_.OnStay();
+  }
+
   void Tell(RegionId to, std::string message) {
     const std::scoped_lock lock(mutex_);
     if (host_ != nullptr) host_->mesh().Send(to, std::move(message));
@@ -171,6 +189,7 @@ class Machine final : public Hub {
       if (gathering_) {
         Handle(&LifeCycle::OnGathered, Gather(*gathering_));
       } else if (const std::optional<Ending> ending = host_ ? Watch(*host_) : std::nullopt) {
+        MindLateSpare(*ending);
         Handle(&LifeCycle::OnEnded, *ending);
       }
     }
@@ -382,7 +401,8 @@ class Machine final : public Hub {
                    .takeover = options_.config.takeover,
                    .disk = options_.data_dir.string()}};
   Motion lent_;
-  Instant may_start_until_;
+  Turn turn_ = Turn::kAwaited;
+  Instant may_start_until_;  // A head that is between two starts waits so long for its turn.
   std::unique_ptr<StripeHost> host_;  // Only `thread_` changes it, and may read it with no lock.
   std::shared_mutex
       askers_;  // Keeps the host alive for calls that wait, and so can't hold `mutex_`.

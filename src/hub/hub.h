@@ -19,7 +19,7 @@ class Hub {
   // For any thread. It waits for neither the disk nor the network.
   virtual HubStatus status() = 0;
   // A head with a spare stops only in its turn, and works until then. Call it again and again
-  // before Leave: it returns whether the wait is over.
+  // before Leave: it returns whether the wait is over. It begins again if a spare comes up in time.
   virtual bool AskForTurn() = 0;
   // Has the whole hub get its last delta judged, and give up its shards and the lead. Call it again
   // and again: it is empty until that is over, and fails if something was left undone. The process

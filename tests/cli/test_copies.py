@@ -175,6 +175,17 @@ def test_spares_go_on_with_no_refused_work_when_all_heads_are_asked_to_stop_at_o
     assert {fate["verdict"] for fate in cluster.events("oslo", "fate")} == {"applied"}
 
 
+def test_a_head_that_waits_for_its_turn_gets_its_work_judged_before_the_majority_stops(make):
+    cluster = make(1, 1)
+    cluster.train()
+    eventually(lambda: cluster.status().get("spares_up"))
+    cluster.stop("west")
+    cluster.processes["north"].terminate()
+    cluster.logs(0, "stopping")
+    cluster.stop("east")
+    assert cluster.processes["north"].wait(120) == 0
+
+
 def test_spares_go_on_when_the_heads_of_most_voters_stop_at_once(make):
     cluster = make(1, 1)
     train_with_spares_everywhere(cluster)

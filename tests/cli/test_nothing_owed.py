@@ -121,6 +121,19 @@ def test_a_drained_machine_that_can_hand_nothing_over_stops_and_says_so(tmp_path
         assert "no spare has taken over" in hub.log(machine)
 
 
+def test_a_head_without_a_vote_waits_for_no_spare_once_the_majority_is_gone(tmp_path):
+    with Hubs(tmp_path, "beat = 0.3", spares=1, non_voters=["west"]) as hubs:
+        hubs.begin("north")
+        hubs.serve("west", 1)
+        hubs.logs("west@1", "is warm")
+        output("drain", hubs.folder)
+        hubs.kill("north", "east")
+        eventually(lambda: hubs.status("west").get("leader", "unknown") is None)
+        hubs.processes["west"].terminate()
+        assert hubs.processes["west"].wait(120) == 0
+        assert "no spare has taken over" in hubs.log("west")
+
+
 def test_a_machine_with_a_new_disk_is_ready_only_once_that_has_the_run(tmp_path):
     with SufferingHub(tmp_path, stripes=2, spares=0) as hub:
         probe = f"127.0.0.1:{reserve_ports(1)[0]}"

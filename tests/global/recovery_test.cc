@@ -232,6 +232,28 @@ TEST(Recovery, AHeadThatReturnsJustAfterItsSpareHasAnnouncedItselfVotesInABareMa
   EXPECT_TRUE(cluster[1].voting());
 }
 
+TEST(Recovery, AHeadThatYieldedToADeadSparesAnnouncementVotesAgainInABareMajority) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  cluster.Start(1, DiskTrust::kCurrent, 0);
+  cluster.Run(3);
+  std::unique_ptr<Agreement> paused = std::move(cluster.hub(1).agreement);
+  const JournalContents own = cluster.hub(1).disk;
+  cluster.loses = [](RegionId from, RegionId /*to*/, const ScriptedCluster::Message& message) {
+    return from == 2 && message.crash_vector(1) > 1;
+  };
+  cluster.Start(1, DiskTrust::kNone, 1);
+  cluster.Run(3);
+  cluster.Stop(2);
+  cluster.hub(1).disk = own;
+  cluster.hub(1).agreement = std::move(paused);
+  cluster.Run(5);
+  ASSERT_TRUE(cluster[1].displaced() && !cluster[1].may_vote());
+  cluster.Start(1, DiskTrust::kCurrent, 0);
+  cluster.Run(10);
+  EXPECT_TRUE(cluster[1].voting());
+}
+
 TEST(Recovery, KnownBugASpareVotesThoughTheThirdVoterDiesDuringItsLastRound) {
   ScriptedCluster cluster(3, 3);
   cluster.Boot();

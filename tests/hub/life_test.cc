@@ -143,6 +143,15 @@ TEST(LifeCycle, AStopInAHubThatIsNotWholeSaysThatTheDiskIsStillNeeded) {
   EXPECT_TRUE(life.over());
 }
 
+TEST(LifeCycle, AStopThatIsPutOffHandsNothingOverAndStartsAgain) {
+  LifeCycle life = Gathering(true);
+  life.OnStarted();
+  EXPECT_TRUE(Has<LifeCycle::Finish>(life.OnLeave(Lending::kNo, kNow)));
+  life.OnStay();
+  EXPECT_FALSE(Has<LifeCycle::Vacate>(life.OnEnded({"it was asked to"})));
+  EXPECT_TRUE(Has<LifeCycle::Open>(life.OnTick({.stint = kWorker}, kNow)));
+}
+
 TEST(Crew, ShowsARefusalUntilALinkWorksAndThenComparesFirstWeights) {
   Crew crew({.stripes = 2}, "ours");
   const Holders holders = {0, 1};

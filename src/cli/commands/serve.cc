@@ -228,16 +228,14 @@ Status Leave(Hub& hub, const ClusterConfig& config, const Signals& signals,
   // The hub works on meanwhile, so half of the time is kept for its last verdicts.
   const Instant turn_by =
       began + (arguments.has_stop_s ? FromSeconds(arguments.stop_s) : StopLimit::kLongestWait) / 2;
-  while (!removed() && Clock::now() < turn_by && !hub.AskForTurn()) {
-    if (signals.Wait(std::chrono::milliseconds(20)) == SIGINT)
-      return Error{ErrorCode::kCancelled, kUnfinished};
-  }
   bool has_explained = false;
-  for (StopLimit limit(config.max_staleness, hub.motion(), Clock::now());;) {
-    if (const std::optional<Status> left = hub.Leave()) return *left;
+  for (StopLimit limit(config.max_staleness, hub.motion(), began);;) {
+    const bool queued = !removed() && Clock::now() < turn_by && !hub.AskForTurn();
+    if (const std::optional<Status> left = queued ? std::nullopt : hub.Leave()) return *left;
     if (signals.Wait(std::chrono::milliseconds(20)) == SIGINT)
       return Error{ErrorCode::kCancelled, kUnfinished};
     const Instant now = Clock::now();
+    if (queued) limit = StopLimit(config.max_staleness, hub.motion(), now);
     if (now >= began + kExplainStopAfter && !std::exchange(has_explained, true))
       spdlog::info(
           "the stop waits for the hub's last verdicts, or for a spare; SIGINT ends it now");

@@ -6,6 +6,7 @@
 #include "base/printable.h"
 #include "base/try.h"
 #include "cli/commands/commands.h"
+#include "cli/source_finder.h"
 #include "cli/voter_questions.h"
 #include "config/voter_change.h"
 
@@ -49,7 +50,8 @@ Status SetVote(const Arguments& arguments, bool votes) {
       votes ? cluster->FindMember(arguments.region) : cluster->Find(arguments.region);
   HW_TRY(region);
   VoterQuestions hubs(*cluster, FromSeconds(arguments.timeout_s));
-  const Result<Voters> before = hubs.Confirmed();
+  const Result<Voters> before =
+      Persist(FromSeconds(arguments.timeout_s), [&] { return hubs.Confirmed(); });
   HW_TRY(before);
   proto::VoterWish wish;
   wish.set_region(*region);

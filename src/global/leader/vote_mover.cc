@@ -1,7 +1,6 @@
 #include "global/leader/vote_mover.h"
 
-#include <algorithm>
-#include <utility>
+#include <tuple>
 
 namespace headwater {
 
@@ -12,45 +11,62 @@ void VoteMover::Inherit(const proto::Agenda& former) {
   }
 }
 
+// An open change may count on any head that had not asked when it was proposed.
 bool VoteMover::Review(bool change_is_open, Instant now) {
-  const std::pair before(moving_, std::exchange(free_, {}));
+  const std::tuple before(moving_, free_, needs_leavers_);
   if (moving_ && TurnIsOver(*moving_, now)) {
     moving_.reset();
     moved_at_ = now;
   }
-  std::optional<RegionId> next;
-  std::uint32_t votes = 0;
-  bool one_may_return = false;
   const Voters voters = config_.voters();
-  for (RegionId region = 0; region < roster_.size(); ++region) {
-    // An open change may count on any head that had not asked when it was proposed.
-    const bool asks = roster_.report(region).moves() && !change_is_open;
-    if (!voters.has(region)) {
-      free_[region] = asks;
-    } else if (Votes(region)) {
-      ++votes;
-      if (!next && asks) next = region;
-    } else if (!roster_.report(region).disk_failing()) {
-      one_may_return |= roster_.silence(region, now) < kTimeToReturn;
-    }
-  }
-  if (!next && !moving_) moved_at_ = now;
+  const Census census = Count(now);
+  if (!census.one_waits && !moving_) moved_at_ = now;
   const bool overdue = now >= moved_at_ + kLongestTurn;
   if (overdue) moving_.reset();
-  if (next && !moving_) {
-    if (votes > voters.majority()) {
-      moving_ = next;
+  const bool majority_stays = census.staying >= voters.majority();
+  // It lasts, so that a head that asks a moment later stops together with the others.
+  in_vain_ = in_vain_ && census.one_waits;
+  if (census.one_waits && !moving_ && !in_vain_ && !change_is_open) {
+    if (census.next && census.votes > voters.majority()) {
+      moving_ = census.next;
       moved_at_ = now;
-    } else if (overdue || !one_may_return) {
-      free_.set();  // In a bare majority, no voter's spare can recover.
+    } else {
+      in_vain_ = overdue || !census.one_may_return ||
+                 (census.one_leaves && !majority_stays && roster_.settled());
     }
   }
-  return before != std::pair(moving_, free_);
+  needs_leavers_ = !majority_stays && (in_vain_ ? census.one_waits_at_work : census.one_waits);
+  for (RegionId region = 0; region < roster_.size(); ++region) {
+    free_[region] =
+        in_vain_ || (!voters.has(region) && roster_.report(region).moves() && !change_is_open);
+  }
+  return before != std::tuple(moving_, free_, needs_leavers_);
+}
+
+VoteMover::Census VoteMover::Count(Instant now) const {
+  Census census;
+  const Voters voters = config_.voters();
+  for (RegionId region = 0; region < roster_.size(); ++region) {
+    if (!voters.has(region) || moving_ == region) continue;
+    const proto::Report& report = roster_.report(region);
+    const bool heard = roster_.silence(region, now) < kTimeToReturn;
+    const bool waits = heard && report.moves();
+    const bool votes = Votes(region);
+    if (votes && waits && !census.next) census.next = region;
+    census.votes += votes ? 1 : 0;
+    census.staying += votes || waits ? 1 : 0;
+    census.one_may_return |= heard && !votes && !report.disk_failing();
+    census.one_leaves |= heard && report.leaving() && !waits;
+    census.one_waits |= waits;
+    census.one_waits_at_work |= waits && !report.leaving();
+  }
+  return census;
 }
 
 void VoteMover::Describe(RegionId to, proto::Agenda& agenda) const {
   if (moving_) agenda.set_moving(*moving_);
   agenda.set_may_move(free_[to] || moving_ == to);
+  if (needs_leavers_ && !roster_.report(to).moves()) agenda.set_may_go(false);
 }
 
 bool VoteMover::Votes(RegionId region) const {

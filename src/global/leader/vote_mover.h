@@ -26,9 +26,22 @@ class VoteMover {
   void Inherit(const proto::Agenda& former);
   // Returns whether the agendas have changed.
   bool Review(bool change_is_open, Instant now);
+  // It may also take back `may_go`, while heads that wait have work to be judged.
   void Describe(RegionId to, proto::Agenda& agenda) const;
 
  private:
+  // Of the voters.
+  struct Census {
+    std::optional<RegionId> next;
+    std::uint32_t votes = 0;
+    std::uint32_t staying = 0;  // Until their turns. One that restarts for a worker does.
+    bool one_may_return = false;
+    bool one_leaves = false;  // Without asking for a turn.
+    bool one_waits = false;
+    bool one_waits_at_work = false;
+  };
+
+  [[nodiscard]] Census Count(Instant now) const;
   [[nodiscard]] bool Votes(RegionId region) const;
   [[nodiscard]] bool TurnIsOver(RegionId region, Instant now) const;
 
@@ -36,6 +49,8 @@ class VoteMover {
   const Ledger& ledger_;
   const HubRoster& roster_;
   std::optional<RegionId> moving_;
+  bool in_vain_ = false;  // No spare could recover, however long its head waited.
+  bool needs_leavers_ = false;
   std::bitset<kMaxRegions> free_;  // These have nothing to wait for.
   Instant moved_at_;               // When a turn last began or ended, or nobody waited.
 };

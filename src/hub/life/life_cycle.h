@@ -129,6 +129,11 @@ class LifeCycle {
   [[nodiscard]] Effects OnDiskLost();
   // The process is asked to stop. Repeat it until over().
   [[nodiscard]] Effects OnLeave(Lending lending, Instant now);
+  // The stop is put off, so the stripe that was asked to finish starts again when it has ended.
+  void OnStay() {
+    finishing_ = false;
+    outcome_ = {};
+  }
 
   [[nodiscard]] Stage stage() const { return stage_; }
   // Whether the process has nothing more to do. The driver then closes what is still open.

@@ -318,9 +318,9 @@ Lending Placement::LendingToHeir(bool loan_open) const {
   if (heir.stocked) return Lending::kDone;
   // No hub gets stocked without a leader, and a new head that can't recover needs this machine
   // back.
-  const bool may_be_led = vacated_.value().incarnation != 0 && !replicas_.too_few;
+  const bool may_get_grant = stripe != 0 ? vacated_.value().incarnation != 0 : heir.takes_over;
   const bool can_work =
-      (stripe != 0 && may_be_led) || heir.takes_over || heir.claim.value().incarnation != 0;
+      (may_get_grant && !replicas_.too_few) || heir.claim.value().incarnation != 0;
   return can_work && std::ranges::all_of(holders(), &std::optional<MachineId>::has_value)
              ? Lending::kOwed
              : Lending::kPossible;
