@@ -1,6 +1,8 @@
 #include "numeric/held_digest.h"
 
 #include <algorithm>
+#include <cmath>
+#include <limits>
 #include <vector>
 
 #include "base/digest.h"
@@ -20,6 +22,8 @@ Digest DigestOfHeld(const Share& held, std::span<const Range> runs, ByteView bod
     AddDecoded(body.first(bytes), 1, std::span(values).last(run.count));
     body = body.subspan(bytes);
   }
+  for (float& value : values)
+    value = std::abs(value) < std::numeric_limits<float>::min() ? 0 : value;
   std::uint64_t blocks_end = 0;
   std::uint64_t left_out = 0;  // The values before blocks_end that aren't in the chunk.
   const auto add = [&](const Range& range) {

@@ -104,6 +104,7 @@ Result<Applicant> ReadHello(const proto::Hello& hello, const Identity& credentia
     applicant.held = {FromProto(held.version()), held.hub_nonce(), held.round(),
                       FromProto(held.progress()), held.earlier_rounds()};
     applicant.unlike_stripes = hello.unlike_stripes();
+    if (hello.upload_seconds() > 0) applicant.upload_s = hello.upload_seconds();
     if (!applicant.newest_seen || applicant.newest_seen->number < held.version().number()) {
       applicant.newest_seen = applicant.held->version;
     }

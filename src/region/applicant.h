@@ -43,6 +43,7 @@ struct Applicant {
   Portions held_portions;
   std::uint64_t patched_stripes = 0;
   std::uint64_t unlike_stripes = 0;
+  double upload_s = 0;
   std::uint64_t launch = 0;
 };
 

@@ -17,14 +17,15 @@ class GiftWait : public testing::Test, RegionDriver {
   }
 
   void Return(ConnectionId connection, const std::string& name, RegionalLabel held = {},
-              std::uint32_t ranks = 1) {
+              std::uint32_t ranks = 1, double upload_s = 0) {
     region_.OnHello(connection,
                     {.name = name,
                      .ranks = ranks,
                      .session = connection,
                      .layout = layout_,
                      .holds = {{0, layout_->values()}},
-                     .held = held},
+                     .held = held,
+                     .upload_s = upload_s},
                     now_);
   }
 
@@ -81,6 +82,19 @@ TEST_F(GiftWait, LeavesASitesOtherRanksTheTimeToNoticeALostHead) {
   EXPECT_FALSE(region_.held());
   Pass(3s);
   EXPECT_TRUE(region_.held());
+}
+
+TEST_F(GiftWait, TheQuickestOfEquallyNewSitesGivesEvenIfItComesLate) {
+  Return(1, "a", {}, 1, /*upload_s=*/10);
+  Return(2, "b", {}, 1, /*upload_s=*/15);
+  Pass(1s);
+  Return(3, "a little quicker", {}, 1, /*upload_s=*/5);
+  Pass(5s, /*gift_moves=*/true);
+  EXPECT_EQ(donor_, 1);
+  Return(4, "far quicker", {}, 1, /*upload_s=*/1);
+  Pass(1s);
+  EXPECT_EQ(donor_, 4);
+  EXPECT_FALSE(region_.held());
 }
 
 TEST_F(GiftWait, TheDonorHasTheNewestModelAlsoAfterASecondRestart) {

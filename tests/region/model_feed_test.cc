@@ -28,22 +28,29 @@ TEST(ModelFeed, MembersAreRepeatedOnlyAfterAChange) {
   EXPECT_THAT(names, ElementsAre(2, 0, 1));
 }
 
-TEST(ModelFeed, AfterAShiftSitesLikeTheDonorGoFirstAndThenAllOthers) {
+TEST(ModelFeed, AfterAShiftSitesLikeTheDonorAndTheOthersNeverWaitForEachOther) {
   const auto earlier = [](std::uint64_t round) {
     return RegionalLabel{.hub_nonce = kNonce + 1, .round = round};
   };
-  ModelFeed feed;
-  feed.Publish({.label = {.hub_nonce = kNonce, .round = 1}}, {});
-  feed.ResumedFrom({earlier(7)});
-  for (ConnectionId site = 0; site < 50; ++site) {
-    feed.Subscribe(site, {.name = std::to_string(site), .held = earlier(site < 20 ? 6 : 7)});
+  const auto layout = std::make_shared<Layout>(*Layout::Of({{.name = "w", .shape = {1 << 20}}}));
+  for (const auto& [stuck_round, quick_round] : {std::pair(6, 7), std::pair(7, 6)}) {
+    ModelFeed feed;
+    feed.Publish({.layout = layout, .label = {.hub_nonce = kNonce, .round = 1}}, {});
+    feed.ResumedFrom({earlier(7)});
+    // Of these 50 sites, the first 20 never get through a portion.
+    for (ConnectionId site = 0; site < 50; ++site) {
+      feed.Subscribe(site, {.name = std::to_string(site),
+                            .held = earlier(site < 20 ? stuck_round : quick_round)});
+      for (int turn = 0; turn < 40; ++turn) {
+        const ModelFeed::Effects effects = feed.Advance();
+        if (effects.copy) feed.Copied(1);
+        for (const ModelFeed::Transfer& transfer : effects.transfers) {
+          if (transfer.connection >= 20) feed.Sent(transfer.connection);
+        }
+      }
+      EXPECT_EQ(feed.has_model(site), site >= 20);
+    }
   }
-  ASSERT_TRUE(feed.Advance().copy);
-  feed.Copied(1);
-  const std::vector<ModelFeed::Transfer> first = feed.Advance().transfers;
-  EXPECT_EQ(first.size(), 30);
-  for (const ModelFeed::Transfer& transfer : first) feed.Sent(transfer.connection);
-  EXPECT_EQ(feed.Advance().transfers.size(), 20);
 }
 
 TEST(ModelFeed, JoinsAreLimitedBySitesAndNotByRanks) {

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "net/relay.h"
+#include "numeric/held_digest.h"
 #include "region/test_hub.h"
 
 namespace headwater::regional {
@@ -254,6 +255,16 @@ TEST_F(Shifts, AnotherSiteFinishesTheGiftOfOneThatDies) {
   EXPECT_LT(MovedBy("lives", 1).up, 0.8);
   ExpectOneModel();
   EXPECT_EQ(alarms_, 0);
+}
+
+TEST(HeldDigest, IsTheSameForASiteThatFlushesDenormals) {
+  const auto digest = [](float value) {
+    std::vector<float> values(kBlockValues, value);
+    const Range block{0, kBlockValues};
+    return DigestOfHeld({block}, {&block, 1}, Encode(kLossless, values));
+  };
+  EXPECT_EQ(digest(-1e-42F), digest(0));
+  EXPECT_NE(digest(1e-37F), digest(0));
 }
 
 TEST_F(Shifts, AKeptModelThatDiffersFromASitesIsNoticedAndReplacesIt) {

@@ -123,6 +123,7 @@ proto::Hello Exchange::Hello() {
   proto::Hello hello = With([](const View& view) { return view.session.Hello(); });
   if (partial_) partial_->Describe(hello);
   hello.set_unlike_stripes(unlike_stripes_);
+  hello.set_upload_seconds(ToSeconds(upload_took_));
   return hello;
 }
 
@@ -216,11 +217,16 @@ Status Exchange::Dispatch(std::size_t part, const proto::ToSite& frame, ByteView
 
 void Exchange::OnSent(std::uint64_t done_bytes, std::uint64_t total_bytes) {
   if (giving_ && events_.on_transfer) events_.on_transfer(done_bytes, total_bytes);
+  if (!uploading_since_ || done_bytes < total_bytes) return;
+  upload_took_ = Clock::now() - *uploading_since_;
+  uploading_since_.reset();
 }
 
 void Exchange::OnDisconnect(const Error& error, bool for_good) {
   download_.reset();
   giving_ = false;
+  if (uploading_since_) upload_took_ = std::max(upload_took_, Clock::now() - *uploading_since_);
+  uploading_since_.reset();
   asked_parts_.clear();
   gift_.reset();
   Update([&](Session& session) {
@@ -422,6 +428,7 @@ Status Exchange::OnCredit(const proto::Credit& credit) {
   if (!*send) return {};
   if (!newest_update_) return OutOfTurn();
   giving_ = false;
+  uploading_since_ = Clock::now();
   link_.SendChunks(newest_update_);
   return {};
 }

@@ -138,6 +138,8 @@ class Exchange final : private HubLink::Handler {
   bool connected_ = false;
   bool welcomed_ = false;
   bool giving_ = false;
+  std::optional<Instant> uploading_since_;  // An update.
+  Duration upload_took_{};                  // As in proto::Hello.
   bool leaving_ = false;
   Instant warn_of_limit_at_;
   Instant warn_of_pace_at_;

@@ -147,11 +147,12 @@ Admission::Decision Admission::Decide(const SiteEntry& site) const {
 
 std::optional<Admission::Request> Admission::ChooseDonor(const Roster& roster, Instant now) {
   if (recovered_) return std::nullopt;
-  // By its name, the same site goes on with a gift that a fault has cut short.
-  const auto age = [&](const Request& request) {
+  // Of equally new models, the quickest site's. It is the same one after a fault in its gift.
+  const auto merit = [&](const Request& request) {
     const RegionalLabel& label = request.label.value();
-    return std::tuple(label.version.number, label.earlier_rounds + label.round,
-                      std::string_view(roster.sites().at(request.site).name));
+    const SiteEntry& site = roster.sites().at(request.site);
+    return std::tuple(label.version.number, label.earlier_rounds + label.round, -site.upload_s(),
+                      std::string_view(site.name));
   };
   std::optional<Request> newest;
   std::optional<Request> fresh;
@@ -160,7 +161,7 @@ std::optional<Admission::Request> Admission::ChooseDonor(const Roster& roster, I
     if (!site.newest_seen() && !fresh) fresh = Request{id, std::nullopt};
     if (layout_ && !Fits(site.first())) continue;
     const std::optional<RegionalLabel> held = site.held();
-    if (held && (!newest || age({id, held}) > age(*newest))) newest = Request{id, held};
+    if (held && (!newest || merit({id, held}) > merit(*newest))) newest = Request{id, held};
   }
   if (!newest) return first_weights_wanted_ ? fresh : std::nullopt;
   // A site that comes back late with a newer version couldn't train until the hub had recovered.

@@ -48,7 +48,7 @@ class Admission {
   // Fails for a site that has seen a version which this run never had.
   [[nodiscard]] Status CheckRun(const SiteEntry& site) const;
 
-  // The site to ask for its weights now, if any. Call it only while no other is being asked.
+  // The site to ask for its weights now, if any.
   std::optional<Request> ChooseDonor(const Roster& roster, Instant now);
 
   // Of the region's model, which may have come from a site, even from one of another run.

@@ -22,6 +22,9 @@ constexpr Duration kResumeWindow = std::chrono::milliseconds(400);
 constexpr Duration kTimeToReturn = std::chrono::milliseconds(3500);
 // A hub that has a version waits this long for more of a gift. Another site may have to take over.
 constexpr Duration kGiftPatience = std::chrono::seconds(10);
+// A donor that has had this long gives way to a site whose uploads were so many times as quick.
+constexpr Duration kDonorsTurn = std::chrono::seconds(3);
+constexpr double kFarQuicker = 4;
 // A hub that gets no further for this long and two periods is as good as cut off.
 constexpr Duration kJoiningPatience = std::chrono::seconds(10);
 // A site copies a gift before it sends any of it.
@@ -50,6 +53,7 @@ Instant Membership::Advance(Instant now, Duration period) {
     Remove(site, "removed", "it fell silent");
   }
   Review(now, period);
+  ReplaceSlowDonor(now);
   AskDonor(now);
   // A donor that loses its connection dials again.
   if (donation_ && donation_->request.label) returns_due_at_ = now + kTimeToReturn;
@@ -302,6 +306,15 @@ void Membership::Admit(SiteEntry& site) {
   }
 }
 
+// Only a new connection stops its chunks.
+void Membership::ReplaceSlowDonor(Instant now) {
+  if (!donation_ || !donation_->request.label || now < donation_->asked_at + kDonorsTurn) return;
+  const SiteEntry& donor = roster_.sites().at(donation_->request.site);
+  const std::optional<Admission::Request> best = admission_.ChooseDonor(roster_, now);
+  if (!best || kFarQuicker * roster_.sites().at(best->site).upload_s() >= donor.upload_s()) return;
+  Remove(donor.id, "removed", "a quicker site gives the hub its model, and it will dial again");
+}
+
 void Membership::AskDonor(Instant now) {
   if (donation_ || seeding_) return;
   const std::optional<Admission::Request> request = admission_.ChooseDonor(roster_, now);
@@ -315,7 +328,7 @@ void Membership::AskDonor(Instant now) {
   if (request->label && !gift_stalled_at_) {
     gift_stalled_at_ = now + kGiftPatience + FromSeconds(bytes / kCopyBytesPerS);
   }
-  donation_.emplace(Donation{*request, Exchange(site, site.first().layout, false)});
+  donation_.emplace(Donation{*request, Exchange(site, site.first().layout, false), now});
   donation_->exchange.Begin(stripes_.NewUpdateId());
   stripes_.Expect(site.connections(), donation_->exchange.id(), true,
                   request->label ? site.first().layout.get() : nullptr);

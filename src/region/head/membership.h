@@ -82,6 +82,7 @@ class Membership {
   struct Donation {
     Admission::Request request;
     Exchange exchange;
+    Instant asked_at;
   };
 
   Status CheckModel(Applicant& applicant) const;
@@ -90,6 +91,7 @@ class Membership {
   void Review(Instant now, Duration period);
   bool AwaitsNewerVersion(SiteEntry& site, Instant now, Duration period) const;
   void Admit(SiteEntry& site);
+  void ReplaceSlowDonor(Instant now);
   void AskDonor(Instant now);
   // Whether the run has a model, and this rank has another.
   [[nodiscard]] bool Differs(const Applicant& applicant) const;

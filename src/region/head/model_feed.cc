@@ -36,7 +36,6 @@ void ModelFeed::Publish(const Publication& publication, std::vector<std::string>
   if (!list || *list != members) {
     list = std::make_shared<const std::vector<std::string>>(std::move(members));
   }
-  if (!publication.difference) resumed_from_.clear();
   const std::size_t kept = publication.difference ? DifferencesToKeep() - 1 : 0;
   while (recent_.size() > kept) DropOldest();
   recent_.push_back({publication.label, std::move(list), publication.difference, publication.thin,
@@ -64,6 +63,7 @@ void ModelFeed::Copied(std::uint64_t round) {
 }
 
 void ModelFeed::DropOldest() {
+  resumed_from_.clear();
   if (recent_.front().difference) dropped_.emplace_back().set_round(recent_.front().label.round);
   recent_.pop_front();
 }
@@ -132,12 +132,11 @@ ModelFeed::Effects ModelFeed::Advance() {
   Effects effects;
   if (all_served_) return effects;
   std::set<std::string_view> joining;
-  bool patching = false;
   for (const auto& [connection, follower] : followers_) {
-    patching = patching || follower.like_donor;
     if (follower.fetches_whole()) joining.insert(follower.site);
   }
-  std::map<std::uint32_t, Portions> awaited;  // By how many a model has.
+  // By how many a model has, and whether the ranks are like the donor.
+  std::map<std::pair<std::uint32_t, bool>, Portions> awaited;
   for (auto& [connection, follower] : followers_) {
     if (follower.sending || follower.round == round()) continue;
     // Portions that fell too far behind are of no use.
@@ -145,17 +144,18 @@ ModelFeed::Effects ModelFeed::Advance() {
       if (follower.portions.any()) follower.of_portions = 1;
       follower.portions.reset();
     }
-    const bool has_place = follower.like_donor || joining.contains(follower.site) ||
-                           (!patching && (follower.returns || joining.size() < kWholeTransfers));
+    const bool has_place =
+        follower.returns || joining.contains(follower.site) || joining.size() < kWholeTransfers;
     if (const std::optional<Choice> choice = Next(follower, has_place)) {
       effects.transfers.push_back({connection, Begin(follower, *choice), follower.as_greeted});
       if (follower.fetches_whole()) joining.insert(follower.site);
     } else if (has_place) {
-      awaited[follower.of_portions] |= ~follower.portions;
+      awaited[{follower.of_portions, follower.like_donor}] |= ~follower.portions;
     }
   }
-  for (const auto& [portions, which] : awaited) {
-    if (!CanCopy(portions)) continue;
+  for (const auto& [kind, which] : awaited) {
+    const auto [portions, like_donor] = kind;
+    if (!CanCopy(portions, like_donor)) continue;
     BeginCopy(portions, which);
     effects.copy = true;
   }
@@ -226,12 +226,13 @@ const ModelFeed::Published* ModelFeed::DifferenceAfter(std::uint64_t round) cons
 }
 
 // Only one copy is larger than usual.
-bool ModelFeed::CanCopy(std::uint32_t portions) const {
+bool ModelFeed::CanCopy(std::uint32_t portions, bool like_donor) const {
   std::set<std::pair<std::optional<std::uint64_t>, std::uint32_t>> in_use;
   for (const auto& [connection, follower] : followers_) {
     if (!follower.sending_portion) continue;
     if (std::max(portions, follower.of_portions) < portions_) return false;
-    in_use.emplace(follower.sending, *follower.sending_portion);
+    if (follower.like_donor == like_donor)
+      in_use.emplace(follower.sending, *follower.sending_portion);
   }
   return !copying_ && in_use.size() < kCopies;
 }

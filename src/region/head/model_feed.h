@@ -45,8 +45,9 @@ class ModelFeed {
       : stripes_(stripes), most_differences_(kDifferences + 32 / model_bits) {}
 
   void Publish(const Publication& publication, std::vector<std::string> members);
-  // The model just published was resumed from ranks that hold these. Others that hold one need only
-  // patches, so they go first. No site of an earlier hub waits for a place, or it would need more.
+  // The model just published was resumed from ranks that hold these. While its differences are
+  // kept, no site of an earlier hub waits for a place, or it would need more than patches. One that
+  // is like the donor doesn't wait for other sites to be through with their copies either.
   void ResumedFrom(std::vector<RegionalLabel> held) { resumed_from_ = std::move(held); }
   void Copied(std::uint64_t round);
 
@@ -102,7 +103,7 @@ class ModelFeed {
   [[nodiscard]] const Published& newest() const { return recent_.back(); }
   [[nodiscard]] const Published* Find(std::uint64_t round) const;
   [[nodiscard]] std::uint64_t OldestVersionToBeginAt() const;
-  [[nodiscard]] bool CanCopy(std::uint32_t portions) const;
+  [[nodiscard]] bool CanCopy(std::uint32_t portions, bool like_donor) const;
   void BeginCopy(std::uint32_t portions, Portions awaited);
   [[nodiscard]] std::size_t DifferencesToKeep() const;
   // Empty if it needs a copy that isn't there, or must wait its turn for one.

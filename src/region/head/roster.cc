@@ -48,6 +48,12 @@ std::optional<Version> SiteEntry::newest_seen() const {
   return newest;
 }
 
+double SiteEntry::upload_s() const {
+  double longest = 0;
+  for (const auto& [index, rank] : ranks) longest = std::max(longest, rank.hello.upload_s);
+  return longest;
+}
+
 Roster::Clash Roster::ClashOf(const Applicant& applicant) const {
   const std::optional<SiteId> id = Named(applicant.name);
   if (!id) return Clash::kNone;

@@ -49,6 +49,8 @@ struct SiteEntry {
   // The newest model that a rank holds, if they all hold one: the site kept running.
   [[nodiscard]] std::optional<RegionalLabel> held() const;
   [[nodiscard]] std::optional<Version> newest_seen() const;
+  // How long its last update took to send, before it came.
+  [[nodiscard]] double upload_s() const;
 };
 
 class Roster {
