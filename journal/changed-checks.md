@@ -394,3 +394,4 @@ A second reader found these checks weaker than at f12d6084, or unsure. The repai
 
 `ModelFeed.AfterARestartOnlyRanksWithoutTheGivenModelFetchIt` tested a rule that has [moved from the head to the stripes](kept-rounds.md).
 `ModelTrail`'s test of the same name has the same five ranks and the same answers, and `Shifts.*` count the real bytes.
+A new test that sites like the donor go first [required a bug](bugs/slow-returner-blocks-other-sites.md). Its successor requires that neither kind of site waits for the other.

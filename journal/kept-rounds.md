@@ -40,7 +40,8 @@ Labels now also count the rounds of earlier shifts. Round numbers start again in
 - **Patches for each portion,** from the rank's old model to that portion's round, would have needed no state. But each difference then crosses twice, and by calculation a site on a full link falls off the trail before it is through. So all differences come with the first portion.
 - **The head forgot its own stripe.** Its start passed on only the store. The tests of the regional tier passed, and so did the scenario at 3.3 Mbit/s. At 2.4, two stripes' gifts took 14 s. We first blamed the emulator's large packets. A test of real processes now counts each stripe's bytes.
 - **A new head didn't know that sites were about to return,** and would have started from its version. Workers now tell it.
-- **Returning sites queued like new ones,** 16 at a time, and shared two copies of a portion. In a region of 26 sites, the last came back after 39 s. Sites with the donor's model now go first, and no returning site waits for a place.
+- **Returning sites queued like new ones,** 16 at a time, and shared two copies of a portion. In a region of 26 sites, the last came back after 39 s. No returning site waits for a place now. Letting those with the donor's model go first [was a mistake](bugs/slow-returner-blocks-other-sites.md).
+- **Any donor would do,** we thought, but [a slow one stopped its region](bugs/slow-donor-stops-the-region.md). And [denormals](bugs/denormals-pass-for-bad-memory.md) set off the digests.
 
 ## With a spare
 
@@ -62,7 +63,7 @@ A hub has 4 stripes, 2M synthetic values and steps of 1.6 s. One machine is kill
 
 | LAN, Mbit/s | Lost | Before | Now |
 |---|---|---|---|
-| 3.3 | A worker | 23 s | Under the limit |
+| 3.3 | A worker | 23 s | 12 s |
 | 2.4 | A worker | No round in 59 s | 13 s |
 | 2.4 | The head | | 14 s |
 | 2.4 | A worker, and another during the gift | | 14 s after the second |
@@ -79,7 +80,7 @@ At 2.4 Mbit/s, a stripe's bytes need 7 s. The new machine turns sites away for i
 
 ## What is left
 
-- A site that wasn't at the donor's round fetches the lost stripe. A second fault starts that fetch again.
+- A site that wasn't at the donor's round fetches the lost stripe, and [may miss rounds](bugs/site-behind-the-donor-misses-rounds.md). A second fault starts that fetch again.
 - A site fetches everything if it is over six rounds behind, or if no site returned before the hub had waited 3.5 s and had its version. So do all sites when the region's model is given up, as after a restore.
 - A hub that loses every machine needs the whole gift.
 
