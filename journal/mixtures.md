@@ -53,7 +53,17 @@ These are 8 regions of 6 sites, with six times the batch, on seed 1.
 The best losses are 1.8% apart, which misses the goal, and the experts are far out of balance.
 **Leaving the routers unwhitened restored the balance, at the same loss.** That is one run, made with `{"unwhitened": [3, 22]}` in the rule.
 Our guess is that whitening, whose step grows with the sites of a region, moves a router faster than its bias can follow.
-Repeat it on more seeds, and against a quicker bias, before routers become plain tensors by default.
+
+Two more seeds, at 0.005, closed on the prediction:
+
+| | Seed 2 | Seed 3 |
+|---|---|---|
+| Synchronous | 1.529, 1.03 | 1.521, 1.05 |
+| Headwater | 1.547, 1.15 | 1.537, 1.14 |
+| With the plain mean for the routers | 1.550, 1.04 | 1.552, 1.04 |
+| With a bias that moves by 0.01 | 1.545, 1.85 | 1.546, 1.12 |
+
+So whitening does cost some balance, though far less here than on seed 1. **It doesn't cause the higher loss:** plain routers ended 0.2% to 1.0% worse in all three seeds. A quicker bias is no cure. Routers stay whitened.
 
 ## Not checked
 

@@ -75,11 +75,11 @@ These are errors of an export over the whole move, through real hubs at 1.2 bits
 
 `SharedVectorsTest.NoNoiseStays*` draws sizes and late verdicts at random, and `Feedback.LetsNoNoisePileUpInNarrowRows*` sweeps widths.
 
-**What is open is half feedback:** in the second version, in versions of over 32 steps, and under the alarm. Two cases look alike when a region seals. In a stiff bowl the sites are about to undo the noise,
+**What is open is half feedback:** in versions of over 32 steps, and under the alarm. Two cases look alike when a region seals. In a stiff bowl the sites are about to undo the noise,
 and all feedback [ends at a loss of 3.4, not 0.06](../dither.md#feedback). In a value with no gradient nobody undoes it. The sites see the noise only after that seal, so nothing yet tells the two apart.
 Taking the other half back at the closing would put noise into the stiff directions, where it costs loss, to take it out of flat ones, where it costs none. We didn't try that.
 
-The second version can go by the steps of the first cut's deltas, in six lines of `Coordinator::Facts`. Tried, five equal versions left under 0.1. `transformer` ended at 1.811, the stand-in was level on three seeds, and one bowl of 100 steps lost a tenth.
-But `Pace.AFifthOfALinkKeepsItsWorkFresh` then had one delta of age 13, where its limit is 12. Other sizes of frames probably shift that run. We had no time to trace it, so the change isn't kept yet.
+The second version now goes by the steps of the first cut's deltas. Five equal versions leave under 0.1. `transformer` ended at 1.811, the stand-in was level on three seeds, and one bowl of 100 steps lost a tenth.
+At first `Pace.AFifthOfALinkKeepsItsWorkFresh` then had one delta of age 13, where its limit is 12. We never traced that. After later changes to the leader and the sketches, the test passes unchanged.
 
-`Limits.KnownBugLongVersionsTakeTheirNoiseBack` and `test_the_noise_of_the_first_version_is_taken_back` are expected to fail.
+`test_the_noise_of_the_first_version_is_taken_back` passes, and `Limits.KnownBugLongVersionsTakeTheirNoiseBack` is expected to fail.

@@ -21,7 +21,7 @@ the last outage is a whole mean. For two cuts, a new leader leaves room for the 
 | The worst final loss, where no fault gives 0.00035 | 0.0060 | 0.0009 |
 
 **What stays.** A region whose one delta spans both outages is first averaged with the others' first halves. Its sites then fall back until the second halves are in: 4 and 6 times, in 2 of those 8 runs.
-`LateRegion.KeepsMostOfItsProgressIfThatHealWasTooShortForOne` bounds it, and `LateRegion.KnownBugDoesNotFallBack*` is expected to fail: after a heal of 3 s, the region keeps 0.70. [The versions' loss rose in one run of three](../loss-after-faults.md), which no test shows.
+`LateRegion.KeepsMostOfItsProgressIfThatHealWasTooShortForOne` bounds it, and `LateRegion.KnownBugDoesNotFallBack*` is expected to fail: after heals of 3.5 to 7 s, the region keeps 0.73 to 0.85. [The versions' loss rose in one run of three](../loss-after-faults.md), which no test shows.
 
 **Cost.** If a region died in the outage, its version waits 2 s longer. A pace that slows over 4 times makes up to three versions without momentum.
 

@@ -25,9 +25,11 @@ The callback runs only after the Trainer has loaded the checkpoint, when the gro
 **An older version.** A site that joined within milliseconds of a `leave` could get an older version, such as step 3 of 10. Its anneal then stayed at step 0 until the run's count reached `start`.
 Such anneals of 20 steps made 23 or 24. A new site now [waits for the run's newest version](next-region-gets-old-buffers.md).
 
+**Room for a region that had left.** If a phase began in another region at once, three steps in each of two regions counted as 5. A hub calls itself working for over a second after its last delta, so the next region got half a share.
+The leader now leaves no room for a region with neither sites nor work: `Weighing.ARegionWhoseSitesHaveLeftIsLeftNoRoom`.
+
 **Still open.** A hub without a leader can't know that version. A site learns the run's count only with a regional model, so `site.progress` is short after `leave`.
-And if a phase begins in another region at once, the leader still expects work from the first one: three steps in each of two regions counted as 5, in 2 of 2 runs.
-Waiting for `start` would hang a lone site, and believing `start` would let a schedule that begins later run ahead. Left to try: send the ledger's count with each verdict, and expect no work from a region without sites.
+Waiting for `start` would hang a lone site, and believing `start` would let a schedule that begins later run ahead. Left to try: send the ledger's count with each verdict.
 `test_a_phase_has_its_own_steps_though_the_runs_count_comes_late` is expected to fail.
 
 **Tests.** `test_phases.py` checks the rate of every step. `stacks/anneals.py` does so with the real schedulers of Megatron and DeepSpeed, and `test_trainer.py` with a Trainer.

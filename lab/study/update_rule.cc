@@ -197,8 +197,11 @@ void UpdateRule::See(std::size_t flight, const Range& tile) {
 }
 
 Floats UpdateRule::Send(double bits, const Floats& work, Rest& rest, std::uint64_t sequence) {
+  proto::Drift drift = run_.drift;
+  if (drift.version_steps() == 0 && !flights_.empty())
+    drift.set_version_steps(flights_.front().run.drift.version_steps());
   const Codec codec{.bits = bits,
-                    .half_feedback = HalvesFeedback(settings_.hub, bits, run_.drift),
+                    .half_feedback = HalvesFeedback(settings_.hub, bits, drift),
                     .dither = ++runs_sent_};
   Floats decoded(work.size(), 0.0F);
   rest.feedback.resize(shards_.size());

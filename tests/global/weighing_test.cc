@@ -3,6 +3,7 @@
 
 #include "base/convert.h"
 #include "global/leader/coordinator.h"
+#include "main/known_bug.h"
 
 namespace headwater {
 namespace {
@@ -96,6 +97,7 @@ class Weighing : public testing::Test {
   proto::Agenda agenda_;
   Instant now_{1h};
   std::map<RegionId, Instant> silent_until_;
+  std::set<RegionId> deserted_;  // Their sites have just left.
 
  private:
   void Append(proto::Manifest manifest) {
@@ -113,6 +115,7 @@ class Weighing : public testing::Test {
     report.set_voting(true);
     report.set_current(true);
     report.set_working(true);
+    report.set_idle(deserted_.contains(region));
     report.set_bytes_per_s(1e6);
     report.set_uptime_s(static_cast<float>(ToSeconds(now_.time_since_epoch())));
     report.mutable_applied()->set_number(version());
@@ -157,6 +160,31 @@ TEST_F(Weighing, ANewLeaderKnowsThatARegionsPastWasProven) {
     Seal(2);
     ASSERT_THAT(SharesOf(Next()), testing::Each(kThird)) << version;
   }
+}
+
+TEST_F(Weighing, ARegionWhoseSitesHaveLeftIsLeftNoRoom) {
+  deserted_ = {0, 1};
+  Seal(2);
+  EXPECT_THAT(SharesOf(Next()), ElementsAre(0, 0, FloatNear(1, 1e-6)));
+}
+
+TEST_F(Weighing, LongWorkEndsAnOutageIfTheRunMadeUnderHalfAsManySteps) {
+  for (RegionId region = 0; region < kRegions; ++region) Seal(region, 3, 48, /*age=*/5);
+  EXPECT_GT(Next().rule().outage(), 0);
+}
+
+TEST_F(Weighing, KnownBugAnOutageOfUnderThreeLongVersionsEndsWithNoGain) {
+  const auto version_of = [this](float steps) {
+    for (RegionId region = 0; region < kRegions; ++region)
+      Seal(region, std::sqrt(steps / 4), steps).set_length(static_cast<float>(LengthOf(steps, 20)));
+    return Next();
+  };
+  for (int made = 0; made < 20; ++made) version_of(20);
+  // These 13 s are 52 steps.
+  for (RegionId region = 0; region < kRegions; ++region) silent_until_[region] = now_ + 13s;
+  const proto::Manifest after = version_of(20 + 52);
+  ASSERT_EQ(after.judgements_size(), 3);
+  KnownBug([&] { EXPECT_EQ(after.rule().momentum(), 0); });
 }
 
 TEST_F(Weighing, ANewLeaderRulesOutNoClosingVersionBeforeItHasHeardTheHubs) {

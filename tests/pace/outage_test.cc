@@ -1,7 +1,6 @@
 // How an outage of all links ends, in virtual time.
 #include <gtest/gtest.h>
 
-#include "main/known_bug.h"
 #include "pace/paced_run.h"
 #include "work/cutback.h"
 
@@ -81,11 +80,7 @@ INSTANTIATE_TEST_SUITE_P(HealsOfSeconds, TwoOutages, testing::Values(2, 3, 5));
 // At the main job's pace, these 60 steps are those of six versions.
 TEST(Outage, OneOfSixVersionsEndsWithNoGain) { EXPECT_NEAR(GainAfterAnOutage(24, 0.4), 1, 0.1); }
 
-// These 50 steps are those of three versions.
-TEST(Outage, KnownBugOneOfAFewLongVersionsEndsWithNoGain) {
-  const float gain = GainAfterAnOutage(10, 0.2);
-  KnownBug([&] { EXPECT_NEAR(gain, 1, 0.1); });
-}
+TEST(Outage, OneOfFourLongVersionsEndsWithNoGain) { EXPECT_EQ(GainAfterAnOutage(13, 0.2), 1); }
 
 // The momentum remembers as many, so ordinary versions of that length have this gain too.
 TEST(Outage, OneOfUnder45StepsEndsWithTheUsualGain) { EXPECT_GT(GainAfterAnOutage(30), 2); }

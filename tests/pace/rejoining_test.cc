@@ -175,12 +175,13 @@ TEST(LateRegion, KeepsMostOfItsProgressIfThatHealWasTooShortForOne) {
 }
 
 TEST(LateRegion, KnownBugDoesNotFallBackIfThatHealWasTooShortForAVersion) {
-  const double least = LeastAfterMissingAHeal(3);
+  double least = 1;
+  for (const double healed_s : {3, 4, 7}) least = std::min(least, LeastAfterMissingAHeal(healed_s));
   KnownBug([&] { EXPECT_GT(least, 0.9); });
 }
 
 // All links stall, and fail again just as the region has sealed its work of that time.
-TEST(LongWork, KnownBugASealedDeltaHidesNoOutageFromThePrediction) {
+TEST(LongWork, ASealedDeltaHidesNoOutageFromThePrediction) {
   constexpr double kStallS = 10;
   constexpr double kCutS = 100;
   PacedRun run(5);
@@ -196,7 +197,7 @@ TEST(LongWork, KnownBugASealedDeltaHidesNoOutageFromThePrediction) {
   for (RegionId region = 0; region <= kCut; ++region) run.CutOff(region, kCutS);
   const double least = LeastKeptFrom(run, at_s + kCutS);
   ASSERT_FALSE(run.AppliedIn(kCut, at_s + kCutS, at_s + 2 * kCutS).empty());
-  KnownBug([&] { EXPECT_GT(least, 0.99); });
+  EXPECT_GT(least, 0.99);
 }
 
 TEST(LateRegion, KnownBugItsWorkCountsHoweverManyVersionsItMissed) {

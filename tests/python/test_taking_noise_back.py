@@ -2,7 +2,6 @@
 
 import numpy as np
 from headwater import ArraySite
-from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun, step_until
 
 SETTINGS = LocalRun.PLAIN.replace("wan_bits = 8", "wan_bits = 1.2\nlan_bits = 32")
@@ -49,5 +48,4 @@ def test_narrow_quiet_rows_keep_little_of_their_neighbours_noise(tmp_path):
 
 def test_the_noise_of_the_first_version_is_taken_back(tmp_path):
     errors = errors_after(tmp_path, {"w": np.ones(VALUES)}, [1] * 5)
-    with known_bug("the second version halves its feedback"):
-        assert errors["w"].std() < 0.1
+    assert errors["w"].std() < 0.1

@@ -79,7 +79,8 @@ proto::Outlook LongWork::Review(VersionNumber newest) {
   }
   const MissedOutage missed = context_.ledger.last_outage().MissedBy(context_.self);
   if (work.base < missed.version) missed_ = missed.version;
-  const Appraisal appraisal = Of(work, newest);
+  // A delta may be sealed early in an outage, and be long without ending it.
+  const Appraisal appraisal = Of(OpenIsAnOutage(newest) ? Open() : work, newest);
   outlook.set_outage(appraisal.ends_outage);
   told_outage_ |= appraisal.ends_outage;
   // A stripe leaves a sealed delta out of R by itself, once that is stale.

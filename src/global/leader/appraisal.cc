@@ -22,7 +22,9 @@ Appraisal Appraiser::Of(const ReportedWork& work, VersionNumber parent) const {
   // If the last outage's version holds the region's earlier work, this work goes on from there.
   const bool goes_on = last_.EndedAfter(work.base) && last_.version <= parent && missed == 0;
   const std::uint64_t passed = goes_on ? AgeOf(last_.version, parent) : age + missed;
-  if (work.length > 2 * static_cast<double>(passed + 1)) {
+  // RunWentOn can't tell of work from before the last outage's end, so that needs a margin.
+  const double margin = last_.EndedAfter(work.base) ? 2 : 1;
+  if (work.length > margin * static_cast<double>(passed + 1)) {
     return {.discount = for_age.discount, .ends_outage = true};
   }
   return {.discount = Discount(age + missed, max_staleness_), .missed_outage = missed > 0};

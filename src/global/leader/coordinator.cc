@@ -141,6 +141,11 @@ RunFacts Coordinator::Facts() const {
                .cut_is_open = !cuts_.empty(),
                .step_bytes_per_bit = step_bytes_per_bit_,
                .drift = drift_};
+  // The second deltas are sealed before any version has told how long deltas are.
+  if (drift_.version_steps() == 0 && !cuts_.empty()) {
+    for (const proto::DeltaHeader& delta : cuts_.front().deltas())
+      run.drift.set_version_steps(std::max(run.drift.version_steps(), delta.steps()));
+  }
   const bool is_awaited = IsAwaited();
   for (RegionId region = 0; region < roster_.size(); ++region) {
     HubFacts& hub = run.hubs.emplace_back(roster_.facts(region));
@@ -279,8 +284,12 @@ void Coordinator::CutIfDue(Instant now) {
   if (!regions.empty()) Cut(regions, now);
 }
 
+// A hub counts as working for a while after its last delta, even if all of its sites have left.
 bool Coordinator::Works(RegionId region) const {
-  return roster_.live(region) && roster_.report(region).working();
+  if (!roster_.live(region)) return false;
+  const proto::Report& report = roster_.report(region);
+  const bool has_work = report.has_open_base() || !report.deltas().empty();
+  return report.working() && (has_work || report.has_sites() || !report.idle());
 }
 
 Outage Coordinator::LastOutage() const {
