@@ -11,8 +11,8 @@
 | A site hung for good after 2,200 sets with long names, since its claim passed the frame's limit | It trains all 2,600 |
 | After 600 finished sets, a site lost its restarted hub 49 times in 25 s. A mixture of 500 sets lost a sound hub as often | Neither loses it |
 | With 100 sets at 0.15 Mbit/s, 2 versions came in 35 s, against 191 with one set | 139 come |
-| A bar of 50,000 scattered samples at 1 Mbit/s failed after 100 s, and stopped versions for minutes | It succeeds in 78 s, and versions go on |
-| A `Take` of 2^24 samples held up the heartbeats for over 10 s. One after `Close` said "ask again" for ever | The samples are found outside the lock. A closed sampler says `kDone` |
+| A bar of 50,000 scattered samples at 1 Mbit/s failed after 100 s, and stopped versions for minutes | It succeeds in 39 s, and versions keep their beat |
+| A `Take` of 2^24 samples held up the heartbeats for over 10 s. One after `Close` said "ask again" for ever | The samples are found outside the lock, in 5 s. A closed sampler says `kDone` |
 | Every 128th entry had the whole state, of up to megabytes | It goes in slices |
 | So had a restore's entry | It has only the places of the sets that change |
 | Each report repeated the tallies of up to eight deltas, and all wishes for quarantines | Tallies keep to a share, and wishes go eight at a time |
@@ -20,6 +20,10 @@
 | An outage's update with over 20,000 files would pass the frame's limit at each try | Any frame from a site may be as large as its hello |
 
 **Tests.** `tests/data/bounds_test.cc` and `tests/python/test_data_limits.py`.
+
+**A first attempt failed.** With slices of 6 KB at 1 Mbit/s, the bar succeeded and the finder's script passed. But the ledger's times showed only five versions in the 40 s after the bar.
+A message of over 4 KiB takes the bulk path, where heartbeats overtake it. `Proposer::OnAck` then takes the proposal for lost, and sends it again. That cause was read, and slices of 1 KiB ended the stall.
+An entry that is large for another reason may still meet it, such as a version with hundreds of sets from many sites. Letting those offers back off is left to try.
 
 **Options that were dropped on paper.**
 

@@ -64,7 +64,7 @@ TEST(Bounds, OnAThinLossyLinkReportsKeepToTheirShareAndEveryPassEnds) {
 
 TEST(Bounds, AStateInSlicesGivesThePositionsAtEveryEntry) {
   std::mt19937 random(1);
-  LeasedRun run({.period_s = 0.1, .budget_mbit_s = 0.15});
+  LeasedRun run({.period_s = 0.1, .budget_mbit_s = 1});
   run.AddSite(0, 0.1, Sets(0, 3, 100'000, 5));
   for (int turn = 0; turn < 12; ++turn) {
     data::Ranges barred;

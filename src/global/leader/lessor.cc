@@ -16,6 +16,7 @@ constexpr double kLongestLeaseS = 2 * 3600;
 // A lease lasts for this long at least. A silent region keeps its own for as long, in any case.
 constexpr double kLeastLeaseS = 20;
 constexpr double kLeastLeasePeriods = 4;
+constexpr double kRoomS = 0.125;
 constexpr std::size_t kLeastRoom = 1024;
 // A recall is repeated in many agendas, so it counts as far more than its bytes.
 constexpr std::size_t kRoomOfARecall = 64;
@@ -86,8 +87,9 @@ void Lessor::Amend(std::optional<proto::Manifest>& proposal, Arrears& arrears, d
   for (const auto& [of, change] : draft.changes) changes_[of] = change;
 }
 
+// Heartbeats overtake a large proposal, so it may be sent again with each of them.
 std::size_t Lessor::Room() const {
-  return std::max(kLeastRoom, static_cast<std::size_t>(DataBytesPerS(config_)));
+  return std::max(kLeastRoom, static_cast<std::size_t>(kRoomS * DataBytesPerS(config_)));
 }
 
 void Lessor::AddState(proto::DataEntry& entry) {
