@@ -53,7 +53,7 @@ To do better, the work must outlive its hub. A site could keep its updates until
 
 Two ways to a long stall remain, both seen only in virtual time:
 
-- After a gap of over 45 steps, the next version ends an outage and has 8 bits a value. It takes about 20 s, so it may never finish between two faults.
+- After a gap of over 45 steps, the next version ends an outage and has 8 bits a value. It takes about 20 s, so it may never finish between two faults. [A later trace](bugs/restarts-stop-versions.md) found other causes.
 - Three of five heads are lost for good before the first spare has recovered. That is more lost disks than P1 covers.
 
 ## The leader's head
@@ -69,6 +69,6 @@ and lacks two of the ledger's older entries. The seed passes at b81419cf, and we
 A later trace at f413578d showed that the hub is current, and doesn't need those steps. It asks for each new step while the leader is still pushing it, and the requests that we read were never withdrawn.
 So the leader's catch-up lane stays about 27 versions behind, and the answers about old entries come last in that lane.
 A hub withdrew a request only if it had sealed the payload. It now withdraws each request that it no longer wants. The seed passes with that, and `FetchingTest` has the case.
-Old entries still come last, so a link that stays full of wanted fetches can still hold them up.
+Old entries [no longer come last](bugs/old-entries-come-last.md).
 
 In `--kind sites --spares --seeds 20526` at c7c55d73, one site of three ranks gets a single update applied after the faults, while the other sites go on. The cause is unknown.

@@ -28,19 +28,25 @@ TEST(Churn, VersionsGoOnAndMostWorkCountsWhileEachRegionKeepsLosingWorkers) {
   EXPECT_GT(counted / (kRegions * kTokensS * (kEndS - 100)), 0.55);
 }
 
-// In a minute, while the hubs restart by turns.
-std::uint64_t VersionsAfterACut(double cut_s) {
+// While the hubs restart by turns. With a stride of 1, that is the order in which they come to
+// lead.
+std::uint64_t VersionsAfterACut(double cut_s, std::uint32_t restarts = 9,
+                                std::uint32_t stride = 1) {
   constexpr double kCutAtS = 60;
   PacedRun run(5);
   for (RegionId region = 0; region < 5; ++region) run.SetLink(region, 0.6);
   run.RunUntil(kCutAtS);
   for (RegionId region = 0; region < 5; ++region) run.CutOff(region, cut_s);
   const std::uint64_t before = run.ledger().tip().versions;
-  for (std::uint32_t turn = 1; turn <= 9; ++turn) {
+  for (std::uint32_t turn = 1; turn <= restarts; ++turn) {
     run.RunUntil(kCutAtS + cut_s + turn * 7.1);
-    run.Restart(turn % 5, 0.5);
+    run.Restart(turn * stride % 5, 0.5);
   }
   return run.ledger().tip().versions - before;
+}
+
+TEST(Churn, VersionsStartAgainAfterAnOutageIfNotEveryRestartIsOfTheLeader) {
+  EXPECT_GE(VersionsAfterACut(90, /*restarts=*/14, /*stride=*/4), 4);
 }
 
 TEST(Churn, KnownBugVersionsStartAgainAfterAnOutage) {

@@ -43,6 +43,8 @@ void Scatter::Follow(const proto::Agenda& agenda) {
     // It is in a version that this hub has yet to hear of, or is about to be refused.
     if (cut == nullptr && agenda.chosen_version() > context_.book.version()) continue;
     delta.follows_agenda = true;
+    // A cut that is made again may take it sooner, and that step's slices must not go first.
+    if (cut != nullptr) delta.aimed_version = std::min(delta.aimed_version, cut->version());
     for (std::uint32_t shard = 0; shard < delta.pieces.size(); ++shard) {
       const RegionId owner = owners[static_cast<int>(shard)];
       const std::optional<RegionId> former = std::exchange(delta.sent_to[shard], owner);
