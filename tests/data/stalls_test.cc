@@ -6,6 +6,7 @@
 #include <random>
 
 #include "data/leased_run.h"
+#include "main/known_bug.h"
 #include "region/head/rounds.h"
 
 namespace headwater {
@@ -234,6 +235,21 @@ TEST(Stalls, ThreeRefusalsDoNotStallALoopOverAnEndlessSet) {
   run.RefuseDeltasOf(0, false);
   run.RunFor(20);
   EXPECT_EQ(site.waited_s, 0);
+}
+
+TEST(Stalls, KnownBugASiteWaitsWhenItsHubReturnsWithoutALease) {
+  LeasedRun run({});
+  run.AddSite(0, 0.1, OneSet(104, 0));
+  const Site& site = run.AddSite(1, 0.1, OneSet(104, 0));
+  run.RunFor(10);
+  run.CutOff(1, true);
+  run.RunFor(40);
+  ASSERT_EQ(site.waited_s, 0);
+  run.RestartHub(1);
+  run.CutOff(1, false);
+  run.RunFor(20);
+  KnownBug([&] { EXPECT_EQ(site.waited_s, 0); });
+  EXPECT_LT(site.waited_s, 6);
 }
 
 TEST(Stalls, AnIdleRunMovesNoLeases) {
