@@ -1,0 +1,30 @@
+// The digests that a hub gives for its older versions.
+#include <gtest/gtest.h>
+
+#include "history/scripted_run.h"
+#include "main/known_bug.h"
+
+namespace headwater::sim {
+namespace {
+
+TEST(Digests, KnownBugEveryVersionHasOneAfterAllHubsHaveCrashed) {
+  ScriptedRun run({});
+  for (const RegionId region : {0, 1, 2}) {
+    run.config(region).checkpoint_every = 1;
+    run.config(region).beat = BeatKind::kFastest;
+  }
+  for (int crash = 0; crash < 100; ++crash) {
+    ASSERT_TRUE(run.Advance(4));
+    run.Pass(0.005 * crash);
+    for (const RegionId region : {0, 1, 2}) run.Kill(region);
+    for (const RegionId region : {0, 1, 2}) run.Start(region);
+  }
+  ASSERT_TRUE(run.Advance(3) && run.Drain());
+  int unknown = 0;
+  for (std::uint64_t version = 0; version + 2 < run.version(); ++version)
+    unknown += run.head(0).VersionAt(version)->version.digest == Digest() ? 1 : 0;
+  KnownBug([&] { EXPECT_EQ(unknown, 0); });
+}
+
+}  // namespace
+}  // namespace headwater::sim
