@@ -30,6 +30,7 @@ Every wait ends. A voter that has been silent for 10 s isn't waited for, nor a s
 
 - Only one of three heads had a spare, and all were stopped. That head waited and worked while the others left, and lost its work. Voters that stop without a turn now stay while the waiting heads need them,
   and those heads stop with them if no majority would remain. `test_a_head_that_waits_for_its_turn_gets_its_work_judged_before_the_majority_stops` shows it.
+  That at first took a hub whose worker stops for one that goes, and stalled 4 of 4 trials that stop heads and workers together. Reports now tell the two apart (`VoteMover.*`).
 - Spares came up just after the SIGTERM, so no head had asked, and all handed over. Such a head now starts again and asks, which costs it one start. A drained head doesn't, since that would end its drain.
   `LifeCycle.AStopThatIsPutOffHandsNothingOverAndStartsAgain` covers the restart.
 

@@ -92,12 +92,7 @@ class RunningHead final : private HubView, public StripeHost {
     return has_turn_ || Stall();
   }
 
-  void Leave() override {
-    drain_mark_.Retire();
-    Control([this] { head_->Leave(); });
-    const std::scoped_lock lock(mutex_);
-    life_.OnLeave();
-  }
+  void Leave() override { Finish(/*returns=*/false); }
 
  private:
   using Lines = std::shared_ptr<OrderLines>;
@@ -105,6 +100,13 @@ class RunningHead final : private HubView, public StripeHost {
     SiteService* region = nullptr;
     Lines lines;  // Null between two shifts.
   };
+
+  void Finish(bool returns) {
+    drain_mark_.Retire();
+    Control([this, returns] { head_->Leave(returns); });
+    const std::scoped_lock lock(mutex_);
+    life_.OnLeave();
+  }
 
   void MindCrew() {
     const std::string lacking = links_->Gather();
@@ -247,7 +249,7 @@ class RunningHead final : private HubView, public StripeHost {
     if (frame.has_region_report() && region != nullptr)
       return region->OnReport(from, frame.region_report());
     if (frame.has_leaving()) {
-      Leave();
+      Finish(/*returns=*/true);
       return {};
     }
     if (!frame.has_global_report()) return Error{ErrorCode::kInvalid, "it sent what no worker may"};

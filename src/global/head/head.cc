@@ -143,7 +143,8 @@ Shown Head::shown() const {
           serving_.shown().value_or(Version()).number};
 }
 
-void Head::Leave() {
+void Head::Leave(bool returns) {
+  returns_ = returns_ && returns;
   if (departure_.begun()) return;
   departure_.Begin(context_.now(), agenda_.ballot() != 0);
   contributor_->SetIntake(Intake::kNone);
@@ -397,6 +398,7 @@ proto::Report Head::MakeReport() {
   report.set_bytes_per_s(static_cast<float>(link_bytes_per_s()));
   report.set_current(current_);
   report.set_leaving(departure_.begun());
+  report.set_returns(departure_.begun() && returns_);
   report.set_moves(turn_.asked());
   if (!context_.ledger.version()) {
     if (const auto offer = reports_.offer()) *report.mutable_offer() = *offer;

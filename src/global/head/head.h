@@ -100,7 +100,8 @@ class Head : private AgreementHost {
     return turn_.has_come(context_.now()) || !(agreement_.may_vote() || agreement_.fit_to_vote());
   }
   // Gets the last delta judged, and gives up its shards and the lead. It can't be undone.
-  void Leave();
+  // `returns` is as in proto::Report.
+  void Leave(bool returns = false);
   // Whether it has done so, or waiting longer won't help.
   [[nodiscard]] bool left() const { return departure_.done(context_.now(), !at_rest()); }
   [[nodiscard]] bool has_work() const { return contributor_->has_work(); }
@@ -223,6 +224,7 @@ class Head : private AgreementHost {
   Departure departure_;
   Restocking restocking_;
 
+  bool returns_ = true;
   bool awake_ = true;
   bool ledger_lags_ = true;  // As in proto::Course.
   Instant seek_at_;

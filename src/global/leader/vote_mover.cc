@@ -54,9 +54,10 @@ VoteMover::Census VoteMover::Count(Instant now) const {
     const bool votes = Votes(region);
     if (votes && waits && !census.next) census.next = region;
     census.votes += votes ? 1 : 0;
-    census.staying += votes || waits ? 1 : 0;
+    const bool restarts = heard && (report.returns() || report.stripe_cut_off());
+    census.staying += votes || waits || restarts ? 1 : 0;
     census.one_may_return |= heard && !votes && !report.disk_failing();
-    census.one_leaves |= heard && report.leaving() && !waits;
+    census.one_leaves |= heard && report.leaving() && !waits && !restarts;
     census.one_waits |= waits;
     census.one_waits_at_work |= waits && !report.leaving();
   }
@@ -66,7 +67,8 @@ VoteMover::Census VoteMover::Count(Instant now) const {
 void VoteMover::Describe(RegionId to, proto::Agenda& agenda) const {
   if (moving_) agenda.set_moving(*moving_);
   agenda.set_may_move(free_[to] || moving_ == to);
-  if (needs_leavers_ && !roster_.report(to).moves()) agenda.set_may_go(false);
+  const proto::Report& report = roster_.report(to);
+  if (needs_leavers_ && !report.moves() && !report.returns()) agenda.set_may_go(false);
 }
 
 bool VoteMover::Votes(RegionId region) const {
