@@ -371,6 +371,13 @@ Four other `OpenDeltaTest`s counted on one version of lag with no delta in fligh
 | `test_a_new_rule_pays_out_what_a_users_momentum_holds` | It stopped the hub, whose closing now empties M | It kills the hub |
 | `test_a_backup_waits_until_a_damaged_entry_is_mended` | Its drain now lists the kept versions, which left a sound copy of the chapter in memory | The run keeps no versions |
 
+## Two expected failures at a border
+
+Both stopped showing their bugs when timings shifted, though the bugs are open.
+
+- `Outage.KnownBugOneOfAFewLongVersionsEndsWithNoGain` had [a cut at the border of being long](bugs/short-outage-is-late-work.md). A leader's test that is always under the border takes its place, and a longer cut is an ordinary test.
+- `LateRegion.KnownBugDoesNotFallBack*` had one heal of 3 s. It now asks the same of heals of 4 and 7 s too.
+
 ## A second reading after 0.3.0
 
 A second reader found these checks weaker than at f12d6084, or unsure. The repairs have had no second reading.

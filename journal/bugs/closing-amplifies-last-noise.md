@@ -10,4 +10,4 @@
 
 **Still open.** A curve fit with little noise, at 3 times its rate and 24 steps a version, ends at 2.7e-5, against 2.0e-5 and 1.8e-5. No closing that holds all of its work reached those.
 
-**Tests.** `RuleChange.AClosingVersion*`. The simulator now follows each version's step, and requires every closing version to hold it at least once. `Limits.KnownBugLongVersionsReachTheBottomOfABowl` shows what is open.
+**Tests.** `RuleChange.AClosingVersion*`. The simulator now follows each version's step, and requires every closing version to hold it at least once. `Limits.KnownBugLongVersionsReachTheBottomOfABowl` shows the same kind of miss. The curve fit has no test.
