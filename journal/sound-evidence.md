@@ -3,6 +3,8 @@
 **The problem.** [The first jury](broken-members.md) judged by agreement alone. It refused [a site that replayed old data](bugs/replay-site-is-quarantined.md) and [a newcomer](bugs/newcomer-is-taken-for-a-wrong-sign.md),
 and [missed most wrong signs](bugs/wrong-sign-is-missed.md). Refusing sound work is the worse error. A site's agreement depends on its peers' data, so a fault must show as a change in the site itself.
 
+The rules for a wrong sign have since been replaced by [a trial](sign-trials.md).
+
 We recorded ten runs of `bench/client/broken.py` on real hubs, with all sites trusted. One site changes at step 100.
 
 ## A wrong sign
@@ -74,8 +76,7 @@ We built a trial that refuses nothing: hold the suspect's update for 16 steps, s
 
 A flipped site's loss can level off, so it can pass such a trial, and its long update then counts. We took the trial out.
 But 2 of 3 flips were then missed too, on overloaded cores: uneven updates had turned the climb into jumps. So some of those misses may not have been the trial's. A loss that stays far up and rises by another quarter now counts as a climb.
-`Jury.KnownBugDataThatKeepsDriftingAwayIsNoFault` is expected to fail.
-What is left to try is setting the site's work aside, and applying it later if its loss doesn't fall.
+[A trial that judges the fall after the hold](sign-trials.md) later solved this.
 
 ## What looks alike
 

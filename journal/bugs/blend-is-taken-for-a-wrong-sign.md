@@ -1,4 +1,4 @@
-# A sound site that blended in new data was quarantined (open for a blend that speeds up)
+# A sound site that blended in new data was quarantined
 
 **Found by** an independent test of [the new jury](../sound-evidence.md), which brought this bug. Three sites tuned a model that knew English, and one raised the share of Cyrillic in its batches over 40 or 95 steps.
 In 5 of 5 runs it was refused for a wrong sign, and about 60 of its 150 steps were lost.
@@ -14,7 +14,7 @@ We recorded the stints on real hubs, one run each. The order of events tells the
 | Blends over 40 steps, at a rate of 1e-4 | 1.7 | 12.7 | 14.7 |
 | Blends over 95 steps, at 4e-4 | 1.7 | 4.3 | 5.9 |
 
-**Fix.** A climb counts only from the last loss after which nobody opposed the site. That adds no threshold. All steps then counted in 5 of 5 even blends, and a lone flipped site was found after 24 steps.
+**The first fix.** A climb counts only from the last loss after which nobody opposed the site. That adds no threshold. All steps then counted in 5 of 5 even blends, and a lone flipped site was found after 24 steps.
 With one faulty site of nine in the Llama, a flip still ends at 1.734, against 1.728 if that site left.
 
 **What failed.** We first forgave the unopposed stint's own loss too. A flipped site's momentum takes a stint to turn, so the lone flip of a unit test was no longer found in time.
@@ -24,9 +24,8 @@ Neither size nor course helps: both kinds of site send 2 to 3 times their peers'
 
 **Cost.** A flipped site whose agreement stays near zero may be found later, or never, since each unopposed stint forgives its rise so far.
 
-**Still open.** This is no proof of a fault. With a share that grew as the square of 95 steps, at 2e-4, the site was still quarantined, after 146 steps.
+**It was not enough.** A climb is no proof of a fault. With a share that grew as the square of 95 steps, at 2e-4, the site was still quarantined, after 146 steps.
 A site whose data keeps getting harder while its peers undo its work sends the same updates and losses as a flipped one.
-Only its loss without its own work tells them apart, and today a hub learns that only by refusing the work. [Setting the work aside](../sound-evidence.md#data-that-keeps-drifting) is left to try.
-`Jury.KnownBugDataThatKeepsDriftingAwayIsNoFault` is expected to fail.
 
-**Afterwards,** `scenarios/broken.toml` missed its expectation in 3 of 3 runs on a busy machine: the flipped site was quarantined, and the noisy one wasn't. One run before this change had caught both. We haven't shown that the change is the cause.
+**The fix.** A hub now [puts a suspect on trial](../sign-trials.md), and a climb alone convicts nobody. None of four blends that speed up was refused. That page has the cost, and the rare case that stays.
+`Jury.DataThatKeepsDriftingAwayIsNoFault` failed before. `SignTrial.NoJumpDriftOrTugOfSoundDataIsRefused` is the property.

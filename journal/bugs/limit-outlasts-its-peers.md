@@ -13,4 +13,7 @@ And a peer that hung in its warm-up got the only working site limited.
 
 **Cost.** A wrong site that outlasts its peers passes once its schedule has brought it under that bar.
 
-**What stays.** If the last phase's sites stay joined and idle, the limit stands, since they look like peers that pause. The test after those two is expected to fail.
+**Peers that stay joined and idle** still upheld any limit. They now uphold it only on work of over twice that peak. The bar is lower than after they have left, since Adam's first steps set a high peak, and a pause must not free 20 times the rate.
+`SizeLimit.APhaseThatBeginsAtTheEndOfADecayCountsThoughTheLastStaysJoined` failed before.
+
+**Its cost.** A site that wrongly has the peak rate at the end of a decay counts while all its peers pause, and is limited again once they work. It sends just what a next phase does, and sound work comes first.

@@ -8,4 +8,4 @@
 
 **Test.** `Jury.NoMixOfSoundDataIsRefused`.
 
-**Cost.** Noise from a site's first step is only named. `Jury.KnownBugNoiseFromTheFirstStepIsFound` is expected to fail.
+**Cost.** Noise from a site's first step is only named, [unless its loss follows its neighbours'](../sign-trials.md#noise-from-the-first-step). `Jury.KnownBugNoiseFromTheFirstStepIsFoundThoughTheLossIsFlat` is expected to fail.

@@ -9,5 +9,6 @@
 **Not built.** The root alone would limit a large, sound member whose steps do agree.
 
 **What stays.** One site returns alone with a long update, while its peers' are short. 400 noisy steps at 20 times the rate have the same size as 400 sound steps that agree, and an update tells nothing of its single steps. The site would have to report them.
+Or the hub could hold the long update until the site's next one shows its rate, which would miss a rate that was mended meanwhile. Neither has been tried.
 
 **Tests.** `SizeLimit.ARateThatGoesWrongDoesNotHideInLongWork`, and the expected failure after it.

@@ -1,4 +1,4 @@
-# A wrong sign that begins late can escape the quarantine (open without a reported loss, and for slow sites)
+# A wrong sign that begins late can escape the quarantine (open without a reported loss)
 
 **Found by** a trial of the manual. `examples/gpt` ran in regions of 3, 1 and 1 sites, and one lone site negated its gradients from about step 100.
 
@@ -29,7 +29,8 @@ So we lowered the bar to -0.55 for a share of a third. It found none of three ne
 
 **Fix.** The jury now [heeds the site's reported loss](../sound-evidence.md#a-wrong-sign). It found 6 of 7 new flips, whole regions too, and released none. It missed the slow site's.
 
-**Cost.** A site that reports no loss is no longer quarantined for its sign.
+[A trial](../sign-trials.md) then replaced that rule. It found 10 of 10 new flips, with a slow site and a flat loss from the first step among them.
 
-**Tests.** `Jury.AFlippedSiteThatRunsOffAtOnceIsFound` and the two after it. `Jury.KnownBugAFlippedSiteThatReportsNoLossIsFound` is expected to fail.
-So is `Jury.KnownBugASlowSiteThatAgreedLessIsFoundOnceItFlips`, whose site has a flat loss and is too faint a mirror. That is our guess at the slow site's miss, and not a replay of it.
+**Cost.** A site that reports no loss is no longer quarantined for its sign. Its updates are those of a sound site with the opposite goal.
+
+**Tests.** `SignTrial.*Flip*`. `SignTrial.KnownBugAFlippedSiteThatReportsNoLossIsFound` is expected to fail.

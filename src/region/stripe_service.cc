@@ -52,6 +52,15 @@ void StripeService::OnFirst(const std::shared_ptr<SiteConnection>& connection,
   if (const Status status = Pair(ticket); !status.ok()) connection->Finish();
 }
 
+void StripeService::OnHeard(ConnectionId id) {
+  const std::scoped_lock lock(mutex_);
+  const auto ticket = tickets_.find(id);
+  if (ticket == tickets_.end()) return;
+  proto::RegionReport report;
+  report.set_heard(ticket->second);
+  options_.send(report);
+}
+
 void StripeService::OnClosed(ConnectionId id, const std::string& reason) {
   const std::scoped_lock lock(mutex_);
   const auto ticket = tickets_.extract(id);

@@ -68,6 +68,7 @@ class StripeService final : public SiteConnection::Owner {
 
   void OnFirst(const std::shared_ptr<SiteConnection>& connection, const proto::FromSite& message,
                const Identity& peer) override;
+  void OnHeard(ConnectionId id) override;
   void OnClosed(ConnectionId id, const std::string& reason) override;
   void Redirect(SiteConnection& connection) const;
   Status Pair(ConnectionId ticket);

@@ -14,6 +14,8 @@ namespace {
 
 // Honest sites jump by less, as when one unfreezes a layer a round before the others.
 constexpr double kTimesExpected = 5;
+// Work at one learning rate varies by less.
+constexpr double kSameRate = 2;
 // How far a member may be above its peers for good, as with other data or a smaller batch.
 constexpr double kTimesPeers = 10;
 // The first pieces of work of a warm-up each grow severalfold.
@@ -170,9 +172,11 @@ double SizeLimit::JudgeAlone(const Piece& work, double paused_peak) {
   return Judge(work, own, past());
 }
 
-bool SizeLimit::IsWrongForAnyPhase(const Piece& work, double peak) const {
+bool SizeLimit::IsWrongForAnyPhase(const Piece& work, double peak, bool peers_pause) const {
+  const double once_usual = peak * std::sqrt(work.steps);
+  if (peers_pause) return work.size > kSameRate * once_usual;
   if (record_.has_lead() && record_.like_peers() < kProvenAfter) return false;
-  return work.size > kTimesExpected * peak * std::sqrt(work.steps);
+  return work.size > kTimesExpected * once_usual;
 }
 
 bool SizeLimit::IsLike(const SizeLimit& other) const {

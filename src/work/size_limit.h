@@ -57,9 +57,10 @@ class SizeLimit {
   // In place of Judge, while no peer works. Only those that pause can limit it, by the largest size
   // that was ever usual among them, since they may be about to change theirs. Without any, it is 0.
   double JudgeAlone(const Piece& work, double paused_peak);
-  // Whether its limit outlasts its peers. They may have been ending a decay, so any size that was
-  // once usual is open to it. And a single peer that it was never like may have been the wrong one.
-  [[nodiscard]] bool IsWrongForAnyPhase(const Piece& work, double peak) const;
+  // Whether its limit stands while its peers are away. They may have been ending a decay, so any
+  // size that was once usual is open to it. Once they have left, so are somewhat larger ones, and a
+  // single peer that it was never like may have been the wrong one.
+  [[nodiscard]] bool IsWrongForAnyPhase(const Piece& work, double peak, bool peers_pause) const;
 
   // Whether the last work was cut.
   [[nodiscard]] bool was_limited() const { return record_.limited_steps() > 0; }

@@ -123,7 +123,7 @@ double Weigher::Limit(const Contribution& work, Member& member, const Testimony&
     usual = {std::min(usual.if_agreeing, testimony.largest.if_agreeing),
              std::min(usual.if_noise, testimony.largest.if_noise)};
   } else if (limit.was_limited() && testimony.some_are_away) {
-    if (peers_pause || limit.IsWrongForAnyPhase(piece, testimony.peak)) return limit.Uphold(piece);
+    if (limit.IsWrongForAnyPhase(piece, testimony.peak, peers_pause)) return limit.Uphold(piece);
   }
   const std::vector<const Member*>& witnesses = testimony.witnesses;
   const std::size_t peers = witnesses.size() - (member.size.if_noise > 0 ? 1 : 0);

@@ -31,6 +31,28 @@ struct TwoConnections {
   return Eventually([&] { return hub.StatusOf(site).state == state; });
 }
 
+// On a full link, TCP can starve one of a rank's connections while the others flow.
+TEST(Stripes, ASiteIsNotSilentWhileAnyStripeGetsItsUpdate) {
+  TestHub hub(32, 4s, 2);
+  hub.Begin(0);
+  TwoConnections site(hub, "site", 1);
+  site.TakeModel();
+  ASSERT_FALSE(site.control.Offer(1).skip());
+  ScriptedSite later(hub);
+  later.Greet("later", 2);
+  const auto is_silent = [&](const std::string& name) {
+    return hub.StatusOf(name).reason == "it fell silent";
+  };
+  const std::vector<Range> runs = RunsOf(*hub.layout, {hub.layout->StripeValues(1, 2)});
+  for (auto run = runs.begin(); run != runs.end() && !is_silent("later"); ++run) {
+    site.data->SendRun(*run, false);
+    std::this_thread::sleep_for(800ms);
+  }
+  EXPECT_TRUE(is_silent("later"));
+  EXPECT_FALSE(is_silent("site"));
+  EXPECT_TRUE(Eventually([&] { return is_silent("site"); }));
+}
+
 TEST(Stripes, AnUpdateWhoseRankDiesBetweenStripesReachesNone) {
   TestHub hub(32, 1h, 2);
   hub.Begin(0);

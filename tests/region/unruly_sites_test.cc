@@ -332,6 +332,33 @@ TEST(UnrulySites, NothingThatTheySendEndsTheirHub) {
   EXPECT_GT(deltas_with_work, 3 * kSeeds);
 }
 
+TEST(UnrulySites, OneWhoseUpdatesAreAllRefusedCountsAsTrainingOnlyForAWhile) {
+  DrivenRegion hub;
+  hub.MakeVersion();
+  hub.Greet(hub.HelloOf("site", 0, 1, *hub.layout));
+  proto::FromSite message;
+  proto::Offer& offer = *message.mutable_offer();
+  offer.set_tokens(10);
+  offer.set_steps(1);
+  offer.set_step_seconds(0.1);
+  const auto rests_after = [&](Duration time, float value) {
+    DrivenRegion::Rank& rank = hub.ranks.at(1);
+    for (const Instant end = hub.now + time; hub.now < end; hub.Tick(50ms)) {
+      hub.region.OnHeard(1, hub.now);
+      if (rank.expected) hub.UploadFrom(rank, value);
+      if (!std::exchange(rank.called, false)) continue;
+      offer.set_last_reset(offer.update());
+      offer.set_update(offer.update() + 1);
+      hub.region.OnMessage(1, message, hub.now);
+    }
+    return hub.region.view(hub.now).at_rest;
+  };
+  EXPECT_FALSE(rests_after(20s, 1e-3F));
+  EXPECT_FALSE(rests_after(5s, NAN));
+  EXPECT_TRUE(rests_after(10s, NAN));
+  EXPECT_FALSE(rests_after(1s, 1e-3F));
+}
+
 TEST(UnrulySites, OnlyRanksThatStayHearThatTheyLeftWithUnequalSteps) {
   DrivenRegion hub;
   hub.MakeVersion();

@@ -430,16 +430,24 @@ TEST(SizeLimit, APeerThatHungInTheWarmUpLimitsNoSizeThatHasCountedSince) {
   EXPECT_THAT(all.Limited(20), Each(0));
 }
 
-// They look like sound peers that pause beside a wrong rate.
-TEST(SizeLimit, KnownBugAPhaseThatBeginsAtTheEndOfADecayCountsThoughTheLastStaysJoined) {
-  Members all(3);
-  for (const std::vector<double>& rates :
-       {std::vector<double>{1, 1, 0}, {0.001, 0.001, 0}, {0.001, 0.001, 1}}) {
-    all.rates = rates;
-    all.Limited(40);
+TEST(SizeLimit, APhaseThatBeginsAtTheEndOfADecayCountsThoughTheLastStaysJoined) {
+  for (const double before : {0, 1}) {
+    for (const double rate : {1, 4}) {
+      Members all(3);
+      for (const std::vector<double>& rates : {std::vector<double>{1, 1, before},
+                                               {0.001, 0.001, 0.001 * before},
+                                               {0.001, 0.001, rate}}) {
+        all.rates = rates;
+        all.Limited(80);
+      }
+      all.rates = {0, 0, rate};
+      EXPECT_EQ(all.Limited(2).back(), 2) << "its peers may only be late";
+      EXPECT_EQ(all.Limited(40).back(), rate == 1 ? 0 : 40) << before;
+      all.rates = {0.001, 0.001, rate};
+      all.Limited(80);
+      EXPECT_THAT(all.Limited(10), ElementsAre(0, 0, 10)) << before;
+    }
   }
-  all.rates = {0, 0, 1};
-  KnownBug([&] { EXPECT_EQ(all.Limited(40).back(), 0); });
 }
 
 TEST(SizeLimit, TwoMembersThatChangeInEachOthersPauseAreFreeOnceTheyMeet) {

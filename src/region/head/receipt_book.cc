@@ -62,7 +62,8 @@ void ReceiptBook::Taken(const SiteUpdate& update) {
 void ReceiptBook::Settle(const UpdateOutcome& outcome, std::uint64_t round) {
   Intake& intake = intakes_[outcome.site];
   if (intake.unsettled > 0) --intake.unsettled;
-  if (outcome.refusal.empty()) intake.last_sequence = outcome.sequence;
+  intake.was_refused = !outcome.refusal.empty();
+  if (!intake.was_refused) intake.last_sequence = outcome.sequence;
   for (const UpdateSource& source : outcome.sources) {
     const auto session = sessions_.find(source.session);
     if (session == sessions_.end()) continue;

@@ -56,6 +56,9 @@ class ReceiptBook {
   [[nodiscard]] bool has_unsettled(const std::string& site) const {
     return intakes_.contains(site) && intakes_.at(site).unsettled > 0;
   }
+  [[nodiscard]] bool was_refused(const std::string& site) const {
+    return intakes_.contains(site) && intakes_.at(site).was_refused;
+  }
   [[nodiscard]] bool has_offered(std::uint64_t session) const;
   [[nodiscard]] std::uint64_t last_taken(std::uint64_t session) const;
   [[nodiscard]] std::uint64_t SettledBy(std::uint64_t session, std::uint64_t round) const;
@@ -89,6 +92,7 @@ class ReceiptBook {
     std::uint64_t taken = 0;
     std::uint64_t unsettled = 0;
     std::uint64_t last_sequence = 0;
+    bool was_refused = false;  // The last that was settled.
   };
 
   void Promote(std::uint64_t session, Stage from, Stage to);

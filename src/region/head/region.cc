@@ -177,6 +177,10 @@ Status Region::OnReport(StripeId stripe, const proto::RegionReport& report, Inst
     membership_.OnDataClosed(stripe, report.closed());
     return {};
   }
+  if (report.has_heard()) {
+    membership_.OnHeard(report.heard(), now);
+    return {};
+  }
   if (report.has_arriving()) {
     membership_.OnGiftArriving(report.arriving(), now);
     return {};
@@ -271,6 +275,7 @@ void Region::SeatSites(Instant now) {
       rounds_.Enter(id, now);
     }
     rounds_.SetQuarantined(id, site.quarantined);
+    rounds_.SetRefused(id, mail_.book().was_refused(site.name), now);
     if (site.leaving()) rounds_.Hurry(id);
   }
 }

@@ -58,8 +58,13 @@ bool Rounds::at_rest(Instant now) const {
     if (seat.stage == Stage::kCalled) return seat.step && now < seat.hung_at;
     return seat.step || seat.stage != Stage::kIdle;
   };
-  const auto counts = [&](const auto& entry) { return trains(entry) && !kIsQuarantined(entry); };
-  if (intake_ == Intake::kAll && std::ranges::any_of(seats_, kIsQuarantined)) {
+  const auto in_vain = [&](const auto& entry) {
+    const Seat& seat = entry.second;
+    return seat.quarantined || now - seat.refused_since.value_or(now) >
+                                   TimeToHang(std::max(period(), seat.step.value_or(Duration())));
+  };
+  const auto counts = [&](const auto& entry) { return trains(entry) && !in_vain(entry); };
+  if (intake_ == Intake::kAll && std::ranges::any_of(seats_, in_vain)) {
     return std::ranges::none_of(seats_, counts);
   }
   return !has_work_ && !folding_work_ && held_.empty() &&
@@ -101,6 +106,11 @@ void Rounds::Pace(SiteId site, Duration step) {
 }
 
 void Rounds::Hurry(SiteId site) { seats_.at(site).hurried = true; }
+
+void Rounds::SetRefused(SiteId site, bool refused, Instant now) {
+  std::optional<Instant>& since = seats_.at(site).refused_since;
+  since = refused ? since.value_or(now) : std::optional<Instant>();
+}
 
 void Rounds::Defer(SiteId site, double steps, std::uint64_t versions) {
   if (!seated(site)) return;

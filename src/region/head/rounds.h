@@ -59,6 +59,8 @@ class Rounds {
   void Hurry(SiteId site);
   // Such a site is called as any other, but neither its peers nor a closing version wait for it.
   void SetQuarantined(SiteId site, bool quarantined) { seats_.at(site).quarantined = quarantined; }
+  // Whether its last update was refused. If that lasts, no closing version waits for it either.
+  void SetRefused(SiteId site, bool refused, Instant now);
   // The site's next call waits for so many of its steps, or of versions if those come sooner. That
   // is unless it is leaving.
   void Defer(SiteId site, double steps, std::uint64_t versions);
@@ -111,6 +113,7 @@ class Rounds {
     Instant offered_at;
     std::optional<Duration> upload;  // From its last offer until that update was in.
     Instant hung_at;                 // Unless it answers its last call.
+    std::optional<Instant> refused_since;
     Instant deferred_until;
     std::uint64_t deferred_versions = 0;
   };

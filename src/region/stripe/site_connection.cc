@@ -183,6 +183,10 @@ void SiteConnection::QueueChunk(Outgoing& outgoing) {
 }
 
 void SiteConnection::OnTick() {
+  // On a full link, TCP can starve the control connection while this one flows.
+  if (data_only_ && std::exchange(was_uploading_, incoming_.has_value()) &&
+      SinceDataArrived(descriptor_) < HeartbeatPeriod(silence_))
+    owner_.OnHeard(id_);
   if (incoming_ && inside_chunk_ && SinceDataArrived(descriptor_) < 2 * HeartbeatPeriod(silence_)) {
     AllowTime();
     if (incoming_->on_progress) incoming_->on_progress({});

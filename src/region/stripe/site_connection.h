@@ -26,8 +26,9 @@ class SiteConnection : public FrameLoop<proto::FromSite, proto::ToSite> {
     // A Hello or an Attach. The connection closes after a while unless it is told to Stay.
     virtual void OnFirst(const std::shared_ptr<SiteConnection>& connection,
                          const proto::FromSite& message, const Identity& peer) = 0;
-    // These two are only for a connection that began with a Hello. No chunk is a message.
+    // For each frame of a control connection, and now and then in a data connection's upload.
     virtual void OnHeard(ConnectionId /*id*/) {}
+    // Only for a control connection. No chunk is a message.
     virtual void OnMessage(ConnectionId /*id*/, const proto::FromSite& /*message*/) {}
     virtual void OnClosed(ConnectionId id, const std::string& reason) = 0;
   };
@@ -89,7 +90,8 @@ class SiteConnection : public FrameLoop<proto::FromSite, proto::ToSite> {
   bool inside_chunk_ = false;  // Its body is on its way in.
   bool greeted_ = false;
   bool data_only_ = false;
-  bool welcomed_ = false;  // Heartbeats may follow.
+  bool was_uploading_ = false;  // At the last tick.
+  bool welcomed_ = false;       // Heartbeats may follow.
   bool finishing_ = false;
   bool refused_ = false;
   Duration read_by_;  // When to give up on a hello, a chunk or the peer's close.
