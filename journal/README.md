@@ -55,6 +55,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [one-bad-site](one-bad-site.md) | Limiting work that is far larger than its peers' |
 | [broken-members](broken-members.md) | Telling a broken site from one with other data, and quarantines |
 | [sound-evidence](sound-evidence.md) | Quarantines only on evidence that sound data does not give |
+| [sign-trials](sign-trials.md) | A trial for a wrong sign, which refuses nothing |
 | [lasting-verdicts](lasting-verdicts.md) | Limits that outlast pauses and restarts |
 | [miscounts](miscounts.md) | A site that claims far too many tokens or steps |
 | [fates-and-books](fates-and-books.md) | Each update's final fate, each site's tokens, and whole updates |

@@ -402,3 +402,15 @@ A second reader found these checks weaker than at f12d6084, or unsure. The repai
 `ModelFeed.AfterARestartOnlyRanksWithoutTheGivenModelFetchIt` tested a rule that has [moved from the head to the stripes](kept-rounds.md).
 `ModelTrail`'s test of the same name has the same five ranks and the same answers, and `Shifts.*` count the real bytes.
 A new test that sites like the donor go first [required a bug](bugs/slow-returner-blocks-other-sites.md). Its successor requires that neither kind of site waits for the other.
+
+## Wrong signs
+
+The jury's tests gave a flipped site a scripted loss, which a sound site with drifting data can have too. [A trial](sign-trials.md) needs a loss that follows the weights.
+
+| Before | Now |
+|---|---|
+| Seven `Jury` tests of flips, found within 24 to 60 steps, and four expected failures | `SignTrial.*Flip*`, on sites that really train. They allow 120 steps or more, since three trials take longer. Only the site without a loss is still an expected failure |
+| A loss that jumps and goes on up is a fault | It is none |
+| A flipped region is released if its loss doesn't fall | Gone with that rule. Such a region isn't quarantined |
+| `test_a_flipped_region_is_found_by_the_other_regions_work` raised its loss until it was refused | Its loss is a function of its weights. It has a `max_staleness` of 100, since its versions of a step or two cut trials short. Without that, the plain rule's flip wasn't found in 90 s |
+| A next phase had to count from its idle peers' first missed round | From the third, since they may only be late. The test also demands that 4 times the peak stays limited |
