@@ -414,3 +414,12 @@ The jury's tests gave a flipped site a scripted loss, which a sound site with dr
 | A flipped region is released if its loss doesn't fall | Gone with that rule. Such a region isn't quarantined |
 | `test_a_flipped_region_is_found_by_the_other_regions_work` raised its loss until it was refused | Its loss is a function of its weights. It has a `max_staleness` of 100, since its versions of a step or two cut trials short. Without that, the plain rule's flip wasn't found in 90 s |
 | A next phase had to count from its idle peers' first missed round | From the third, since they may only be late. The test also demands that 4 times the peak stays limited |
+
+## Four tests that fixes outdated
+
+| Test | What was wrong | Now |
+|---|---|---|
+| A hub that loses a worker needs no whole model | This expected failure required that no site is asked at all, so it still failed once only the lost stripe was asked for | Deleted. `test_only_the_stripe_of_a_lost_machine_moves_between_a_site_and_its_hub` counts the bytes |
+| One region exports the sum of its steps | It required a running mean, and failed in 6 of 24 runs on two crowded cores. There the outage's version was the last with work, so the run had no mean | The ledger says whether `drain` must name a mean, or must not |
+| A site's groups have the job's timeout | It required [the floor that was the bug](bugs/hung-rank-holds-the-others.md) | It requires the job's timeout |
+| Readers past the limit are turned away | It counted to 128 connections | It counts to 256, and requires the error's cause and the operator's way in |

@@ -149,12 +149,21 @@ listings of the ledger from different hubs differed, probably by a last entry. T
 **On commit 1daad27a,** four runs had 330 faults. One met the known late undo of a rewind. Three raised alarms on P9, which came from the checker: it took every file in `headwater data --samples` for done,
 and that list now also has unfinished files, which are marked so. Once the checker left those out, the same records passed. The developer of that change proposed the correction, and another made it.
 
+**On commit abc27be1,** 14 recorded runs had 1,037 faults. **On e0c082ae,** which [keeps the regional model](kept-rounds.md), there were nine more. None lost a version or doubled any work, and one met [a digest of zeros](bugs/version-loses-its-digest.md).
+Four raised an alarm on a stream's repeated file. Each such file seemed to be an unfinished one, which may repeat, but that wasn't traced. In one run, a step spent 11 s in the library, probably waiting for samples.
+Twenty-three drawn upgrades from 0.3.0 kept their digests.
+
 **Leads that nobody has tried:**
 
+- `backup --allow-old --keep 1` from an older disk may delete a newer backup. Once, such a backup had version 176 where its hub had shown 182.
+- A run from a backup may give a demoted region its vote again, with no notice. A spare may overwrite a copy that 0.3.0 made of another history.
+- A NumPy site that is reset during a wait for samples writes to its arrays, which a loop with its own copy would undo.
+- A restore may keep the old rule's `outage`. A checkpoint's fetch of over 10 s may let a new site join at an old version.
+- Under `datasets` 5, a shuffle with no buffer may number files wrongly. DeepSpeed's `OneCycle` may get another momentum in its first step.
+- Seen once: with every `fsync` at 0.7 s, `promote` took over 50 s. A link with a ninth of the budget slowed a small model's versions threefold. Two sites of a stream exited with 1 under faults.
 - A branch on the main run's addresses may send `restore` to the main run.
 - A delayed `unpin` or `release` may override a later command, and repeating an interrupted `restore` may lose the first one's undo.
 - `remove-region` with all hubs stopped may remove a promoted voter.
-- A run from an unclosed backup may never close without more training.
 - Seen once: the restart of a hub that was left behind slowed the run tenfold for 15 s. Wide regions behind a thin relay had fetched nothing after 120 s.
 - Seen once: `catch_up` reached 100 while the run stood at 10, by counting refused steps. A `ChainedScheduler` that was made after its optimizer's load had a tenth of its rate.
 - Seen once: Lightning with `limit_train_batches` and accumulation never trained its last batch.

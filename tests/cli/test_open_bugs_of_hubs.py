@@ -30,11 +30,6 @@ def test_a_hub_that_loses_a_worker_keeps_its_unjudged_work(lost_a_worker):
         assert verdicts == {"applied"}
 
 
-def test_a_hub_that_loses_a_worker_needs_no_whole_model_from_a_site(lost_a_worker):
-    with known_bug("a new shift drops the regional model on every stripe"):
-        assert lost_a_worker.log(0).count("asking site") == 1  # For the first weights.
-
-
 def test_a_run_of_one_voter_gains_another(tmp_path):
     with SharingHubs(tmp_path, "beat = 0.3", non_voters=["east", "west"]) as hubs:
         hubs.begin("north")

@@ -53,6 +53,10 @@ def test_one_region_exports_the_sum_of_its_steps_at_any_pace(tmp_path, seed):
         site.leave(PATIENCE_S)
         said = output("drain", run.folder)
         assert (run.exported()["marks"] / made).tolist() == pytest.approx([1] * 12, abs=0.002)
+        *_, before_closing, _ = (each for each in objects("ledger", run.folder) if each["version"])
+        if not before_closing["outer_momentum"]:  # It ended an outage, and so is no mean.
+            assert "running mean" not in said
+            return
         [mean] = re.findall(r"Version (\d+) is the running mean", said)
         assert 0 < run.exported(f"--version={mean}")["marks"][-1] < 0.9 * made[-1]
 
