@@ -65,3 +65,5 @@ In a13c20fc itself the seed is another run, in which all hubs stop in 35.7 s, so
 - Hubs report their stop one by one, so the shards moved several times within a second. Pieces stayed queued for former owners, and hubs with an old agenda asked for more. Nine pieces took 23 sends.
   A move now cancels that shard's piece, and a former owner's request is ignored (`ScatterTest.*`).
 - The hub spent over 30 s on four shards of a checkpoint that other hubs asked for. That is mostly the simulator's doing: its links give catching up a fifth of the parcels, whole, where the mesh gives it 15% of the bytes. The simulator is unchanged in that.
+
+After that change, one of 660 uneven seeds (3084) still took over 60 s to stop. It was not traced.
