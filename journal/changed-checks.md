@@ -392,7 +392,6 @@ A second reader found these checks weaker than at f12d6084, or unsure. The repai
 | A site with hundreds of sets | Only an overload dropped the connection, so a quick hub could make the expected failure pass | The hub is also paused while the site reopens a set up to 10,000 times. With 100 sets, which didn't overflow by themselves, that took 1,440 |
 | The default rule's carry | Any value passed | It must equal the change of the look-ahead, as in the simulator |
 | A rebooted survivor gives a backup | It vouched first, which is no longer needed | It doesn't vouch, and also covers a hub without a vote |
-| An independent test of a hub of another history | It started the run over with that hub down, which now waits | A copy of it starts that hub with an empty disk, and puts the old disk back later |
 | The simulator's bare hub drops a wish for other voters after 5 s | That came after [14 seeds had failed](bugs/open-change-undoes-takeovers.md), and the code named no reason | Unchanged. It mirrors `VoterDesk::kWishLasts`, which is 2 s. `promote` and `demote` ask again until `--wait-s` is up, so what those seeds showed can still happen, and has its own expected failure |
 
 **Still open.** At 1.2 bits, the lab's marks can miss one update that is lost from every delta of a short run.

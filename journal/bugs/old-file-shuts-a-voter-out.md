@@ -14,3 +14,7 @@ Our first count included voters beyond those regions, and the property test fail
 **Tests.** `StaleFiles.*`, one of them over 20,000 drawn sets of files.
 
 **Cost.** The returning hub's work doesn't count until it has the new file.
+
+**What failed.** An independent test found that `backup` and `export` waited for ever at such a hub, which hears of no closing. They now fail, and name the file (`test_a_backup_at_a_hub_that_lacks_a_region_fails_and_says_why`).
+
+**What is left.** Such a voter can still be elected, and the regions that it lacks then have no leader. `StaleFiles.KnownBugAHubThatLacksAVoterLeavesTheLeadToOthers` is expected to fail. Left to try: let it hand the lead over.

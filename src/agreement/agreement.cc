@@ -129,14 +129,12 @@ class Agreement::Roles {
     }
     if (elected()) ballot = std::max(ballot, proposer->ballot());
     ballot = std::max(ballot, follower.ballot());
-    if (elected() || follower.leader()) led_at_ = clock_.now();
     sync.Advance(!elected() && !follower.leader(), now);
     CheckRecovered();
   }
 
   [[nodiscard]] bool elected() const { return proposer && proposer->elected(); }
   [[nodiscard]] bool leading() const { return proposer && proposer->leading(); }
-  [[nodiscard]] bool long_unled() const { return clock_.now() - led_at_ >= paxos::kStall; }
   // Whether the ledger has all that was shown from this disk.
   [[nodiscard]] bool DiskIsWhole() const {
     const proto::AcceptorRecord& record = acceptor.record();
@@ -232,7 +230,6 @@ class Agreement::Roles {
 
   const Instant began_;
   AwakeClock clock_;
-  Duration led_at_{};
   int patience_ = 1;
   Instant proposed_at_;
   Instant file_at_;
@@ -354,9 +351,7 @@ const proto::Manifest* Agreement::pinned() const {
 
 const std::set<RegionId>& Agreement::strangers() const { return roles_->kinship.strangers(); }
 
-bool Agreement::outvoted() const {
-  return roles_->kinship.outvoted() || (roles_->long_unled() && roles_->kinship.outnumbered());
-}
+bool Agreement::outvoted() const { return roles_->kinship.outvoted(); }
 
 proto::Damage Agreement::damage() const { return roles_->scrub.damage(); }
 

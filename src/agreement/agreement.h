@@ -131,7 +131,7 @@ class Agreement {
   [[nodiscard]] const proto::Manifest* pinned() const;
   // The hubs whose ledgers are of another history. Nothing that they say counts.
   [[nodiscard]] const std::set<RegionId>& strangers() const;
-  // Whether they are a majority of the replicas, or of all regions while it finds no leader.
+  // Whether they are a majority of the replicas.
   [[nodiscard]] bool outvoted() const;
   [[nodiscard]] proto::Damage damage() const;
   // A sentence for status: what keeps this hub from taking part, or from agreeing. Empty if

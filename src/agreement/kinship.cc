@@ -44,12 +44,4 @@ bool Kinship::outvoted() const {
          }) >= quorum.majority();
 }
 
-bool Kinship::outnumbered() const {
-  std::size_t regions = 0;
-  for (RegionId region = 0; region < acceptor_.regions(); ++region)
-    regions += acceptor_.host().Removed(region) ? 0 : 1;
-  const auto votes = [this](RegionId id) { return acceptor_.quorum().VoterIdOf(id).has_value(); };
-  return 2 * strangers_.size() > regions && std::ranges::any_of(strangers_, votes);
-}
-
 }  // namespace headwater::paxos

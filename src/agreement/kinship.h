@@ -20,8 +20,6 @@ class Kinship {
   [[nodiscard]] const std::set<RegionId>& strangers() const { return strangers_; }
   // Whether a majority of the replicas is, so that this hub's history can never go on.
   [[nodiscard]] bool outvoted() const;
-  // Whether most regions are, and a replica too. The other history may have replaced the rest.
-  [[nodiscard]] bool outnumbered() const;
 
  private:
   // Whether the ledger had that head at that size. Empty if this hub can't tell.

@@ -445,6 +445,8 @@ class RunningHead final : private HubView, public StripeHost {
       std::this_thread::sleep_for(kTick);
       const auto tip =
           Ask([this, ticket = *ticket]() -> Result<std::pair<bool, proto::Answer::Acknowledged>> {
+            if (head_->closing_is_due() && head_->lacks_region())
+              return CannotAnswerYet(Head::kLacksRegion);
             proto::Answer::Acknowledged now;
             if (const auto number = head_->agreement().ledger().version()) now.set_version(*number);
             now.set_closing_is_due(head_->closing_is_due());

@@ -101,3 +101,17 @@ def test_a_spare_that_starts_alone_knows_of_a_third_voter(tmp_path):
         hubs.logs("east@1", "it is a spare")
         hubs.logs("east@1", "holding stripe 0")
         eventually(lambda: hubs.status("east").get("voting"))
+
+
+def test_a_backup_at_a_hub_that_lacks_a_region_fails_and_says_why(tmp_path):
+    with Hubs(tmp_path, "beat = 0.3") as hubs:
+        hubs.begin("north")
+        hubs.kill("west")
+        output("add-region", hubs.folder, "--region=south", "--budget-mbit-s=500")
+        hubs.give("south", "north", "east")
+        hubs.serve("south")
+        hubs.advance("south")
+        hubs.serve("west")
+        hubs.advance("west")
+        words = tmp_path / "backups", "--region=west", "--timeout-s=5"
+        eventually(lambda: "lacks a region" in refusal("backup", hubs.folder, *words))

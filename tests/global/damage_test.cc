@@ -143,28 +143,5 @@ TEST_P(AnotherHistory, ItsHubIsOutvotedAndChangesNothing) {
 INSTANTIATE_TEST_SUITE_P(Damage, AnotherHistory,
                          testing::Combine(testing::Values(0, 2), testing::Values(1, 3, 6)));
 
-TEST(OtherHistories, AHubStopsThoughItsOwnVotersWereReplaced) {
-  for (const bool is_replaced : {false, true}) {
-    ScriptedCluster other(5, 3);
-    ScriptedCluster cluster(5, 3);
-    for (ScriptedCluster* each : {&other, &cluster}) {
-      each->Boot();
-      each->Propose(0, each == &other ? 90 : 1);
-      each->Run(1);
-    }
-    for (const RegionId region : {3, 4, 1}) {
-      cluster.Toggle(region, 0);
-      cluster.Run(10);
-    }
-    if (is_replaced) cluster.Stop(1);
-    cluster.Run(1);
-    cluster.hub(2).disk = other.hub(2).disk;
-    cluster.Start(2, DiskTrust::kMaybeOld);
-    cluster.Run(30);
-    EXPECT_TRUE(cluster[2].outvoted());
-    for (const RegionId region : {0, 3, 4}) EXPECT_FALSE(cluster[region].outvoted());
-  }
-}
-
 }  // namespace
 }  // namespace headwater

@@ -22,5 +22,47 @@ TEST(TwoVoters, KnownBugASpareReplacesAHead) {
   }
 }
 
+TEST(OtherHistories, KnownBugAHubStopsThoughItsOwnVotersWereReplaced) {
+  for (const bool is_replaced : {false, true}) {
+    ScriptedCluster other(5, 3);
+    ScriptedCluster cluster(5, 3);
+    for (ScriptedCluster* each : {&other, &cluster}) {
+      each->Boot();
+      each->Propose(0, each == &other ? 90 : 1);
+      each->Run(1);
+    }
+    for (const RegionId region : {3, 4, 1}) {
+      cluster.Toggle(region, 0);
+      cluster.Run(10);
+    }
+    if (is_replaced) cluster.Stop(1);
+    cluster.Run(1);
+    cluster.hub(2).disk = other.hub(2).disk;
+    cluster.Start(2, DiskTrust::kMaybeOld);
+    cluster.Run(30);
+    const auto check = [&] { EXPECT_TRUE(cluster[2].outvoted()); };
+    is_replaced ? KnownBug(check) : check();
+    for (const RegionId region : {0, 3, 4}) EXPECT_FALSE(cluster[region].outvoted());
+  }
+}
+
+TEST(StaleFiles, KnownBugAHubThatLacksAVoterLeavesTheLeadToOthers) {
+  ScriptedCluster cluster(4, 3);
+  cluster.Boot();
+  cluster.Propose(0, 1);
+  cluster.Run(1);
+  cluster.Toggle(3, 0);
+  cluster.Run(5);
+  ScriptedCluster::Hub& stale = cluster.hub(1);
+  stale.disk.trust = DiskTrust::kCurrent;
+  stale.agreement = std::make_unique<Agreement>(AgreementConfig{1, 3, {0, 1, 2}, 99}, stale.disk,
+                                                stale, stale, cluster.now());
+  cluster.Run(5);
+  ASSERT_TRUE(cluster[3].leader());
+  cluster.Start(0, DiskTrust::kCurrent);
+  cluster.Run(20);
+  KnownBug([&] { EXPECT_TRUE(cluster[3].leader()); });
+}
+
 }  // namespace
 }  // namespace headwater

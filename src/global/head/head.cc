@@ -484,6 +484,11 @@ void Head::LogDamage() {
   context_.log.error("on this disk, {}; it will be repaired from a good copy", damage.newest());
 }
 
+bool Head::lacks_region() const {
+  const auto& standings = context_.ledger.tip().standings;
+  return standings.lower_bound(context_.regions()) != standings.end();
+}
+
 std::string Head::waiting_for() const {
   if (!agreement_.leader() && !agreement_.strangers().empty()) return Estrangement();
   if (serving_.of_other_history()) {
@@ -499,10 +504,7 @@ std::string Head::waiting_for() const {
         config_.regions[context_.self].name);
   }
   if (reports_.disk_failing()) return "its disk is too slow, fails or is full; see its log";
-  if (const auto& standings = context_.ledger.tip().standings;
-      !HasLeadersAgenda() && standings.lower_bound(context_.regions()) != standings.end()) {
-    return "its cluster file lacks a region of the run; give it the newest file";
-  }
+  if (!HasLeadersAgenda() && lacks_region()) return kLacksRegion;
   std::optional<VersionNumber> newest = context_.ledger.version();
   if (newest) newest = std::max(newest, leaders_version());
   if (!newest && !config_.backup.empty()) {

@@ -58,6 +58,9 @@ struct HeadOptions {
 
 class Head : private AgreementHost {
  public:
+  static constexpr const char* kLacksRegion =
+      "its cluster file lacks a region of the run; give it the newest file";
+
   // Every stripe must be a new Stripe, and be linked already.
   Head(const ClusterConfig& config, const HeadOptions& options, const HeadPorts& ports);
 
@@ -85,6 +88,8 @@ class Head : private AgreementHost {
   [[nodiscard]] bool unclosed() const { return contributor_->unclosed(); }
   // Or may be, since the leader has yet to say.
   [[nodiscard]] bool closing_is_due() const { return agenda_.closing() || !HasLeadersAgenda(); }
+  // Whether the ledger has a region that its cluster file lacks. It may then get no agendas.
+  [[nodiscard]] bool lacks_region() const;
   // As Agreement::Vouch.
   Status Vouch();
   Result<bool> BeginRun() { return agreement_.BeginRun(); }

@@ -1,0 +1,12 @@
+# A hub of another history runs on once its voters are replaced (open)
+
+**Found by** an independent test of earlier leads.
+
+**How it shows.** A hub returns on a disk from before the run was started over. It logs that the histories differ, and shows nothing, but doesn't exit.
+
+**Cause.** It counts strangers only among the voters of its own ledger, and too few of those still run.
+
+**What failed.** We also let it exit after 10 s with no leader, if most regions and one of its voters were strangers. An independent test then made a voter of the true history exit, and advise moving its disk away.
+Three of five regions had briefly run on old snapshots, and the other true voter was down. Both sides can hear the same, so we undid that rule: a hub that runs on is the lesser harm.
+
+**Test.** `OtherHistories.KnownBugAHubStopsThoughItsOwnVotersWereReplaced` is expected to fail.
