@@ -25,7 +25,7 @@ Without a new id, the new start waits until that hub has answered with an empty 
 **Test.** `test_no_disk_is_served_once_the_run_has_been_started_over`.
 
 **A second fix.** Without a new id, a disk that was put back after the new start was still served. But every head has answered that start's roll call, so its machine can know.
-Each machine now notes its history in `DIR/formatted` once its hub has had a leader. A disk of another history shows nothing until a leader accepts it. That costs one small file, and does nothing where `DIR` is read-only, as in the chart.
+Each machine now notes its history in `DIR/formatted` once its hub has had a leader. A disk of another history shows nothing until a leader accepts it. That costs one small file, and does nothing where neither the package nor `format` has made that folder, as in the chart. Hubs first made it themselves, which a test of the chart caught.
 We didn't make `format --again` demand a new id. That would break the steps of 0.3.0, and a restored machine has the old file anyway.
 
 **What no fix can reach.** Take a cut-off machine whose files are all from the earlier start, as after a snapshot, or a spare that was the head then and has been down since. In one case the run goes on behind the cut, and in the other it was started over. The hub has the same files and hears the same silence in both,

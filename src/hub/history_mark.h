@@ -18,12 +18,14 @@ inline std::uint64_t ReadHistoryMark(const Path& file) {
   return origin;
 }
 
-// A machine whose DIR is read-only does without.
+// DIR may be read-only but for the file's folder, which the package or `format` makes. A machine
+// that lacks the folder does without.
 inline void WriteHistoryMark(const Path& file, std::uint64_t origin) {
+  std::error_code ignored;
+  if (!std::filesystem::is_directory(file.parent_path(), ignored)) return;
   if (ReadHistoryMark(file) == origin) return;
-  Status written = MakeFolders(FileSystem::Real(), file.parent_path());
-  if (written.ok())
-    written = PublishFile(file, Readers::kAnyone, AsBytes(fmt::format("{:016x}\n", origin)));
+  const Status written =
+      PublishFile(file, Readers::kAnyone, AsBytes(fmt::format("{:016x}\n", origin)));
   if (!written.ok())
     spdlog::info("only the disk names the run's history: {}", written.error().message);
 }

@@ -82,6 +82,7 @@ def test_no_disk_is_served_once_the_run_has_been_started_over(tmp_path):
 def test_a_cut_off_hub_refuses_a_disk_of_an_earlier_start_with_the_same_file(tmp_path, restored):
     with Hubs(tmp_path, SETTINGS, regions=["north", "east"], non_voters=["east"]) as hubs:
         mark = hubs.home("east") / "formatted" / "east@history"
+        mark.parent.mkdir(exist_ok=True)  # As the package does.
         hubs.begin("east")
         first = eventually(lambda: mark.exists() and mark.read_text())
         hubs.kill(*hubs.processes)
