@@ -61,6 +61,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [fates-and-books](fates-and-books.md) | Each update's final fate, each site's tokens, and whole updates |
 | [only-a-verdict-confirms](only-a-verdict-confirms.md) | Why `leave` always waits, and for how long |
 | [data-leases](data-leases.md) | Handing out samples, with the ledger as the only judge |
+| [yielding-leases](yielding-leases.md) | Who gets the last places of a pass |
 | [data-loaders](data-loaders.md) | Knowing which step trains a batch, in loops that we don't write |
 | [trained-samples](trained-samples.md) | Doubted batches, parts of files and failed samples, in place of guesses |
 

@@ -19,6 +19,6 @@ def test_a_hub_serves_a_hundred_readers(tmp_path):
                 held.enter_context(held.enter_context(reader).hold(0))
 
         hold(50, 120)
-        hold(50, 120)
+        hold(50, 5)
         hold(28, 120)
         output("status", run.folder)

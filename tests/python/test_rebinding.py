@@ -72,11 +72,13 @@ VIEWS = {
 
 
 @pytest.mark.parametrize("kind", VIEWS)
-def test_a_loop_that_rebinds_a_loaded_array_is_stopped(run, kind):
+@pytest.mark.parametrize("sound_steps", [0, 1])
+def test_a_loop_that_rebinds_a_loaded_array_is_stopped(run, kind, sound_steps):
     weights = VIEWS[kind]()
     site = run.join(ArraySite, {"w": weights})
-    weights += 1
-    site.step()
+    for _ in range(sound_steps):
+        weights += 1
+        site.step()
     weights = weights + 1
     with pytest.raises(headwater.HeadwaterError, match="only the site still has the array 'w'"):
         site.step()
