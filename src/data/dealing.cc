@@ -54,7 +54,10 @@ std::vector<Want> WantsOf(std::span<const Taker> takers, std::size_t tier, std::
     want.wish = tier == 0 ? std::max(want.least, std::min(reach.most_s * taker.samples_s, half))
                           : std::max(0.0, want.least - want.earlier);
     const double wish = PartOf(want.wish, taker.sound_samples_s(), taker.samples_s);
-    const double share = PartOf(left, taker.sound_samples_s(), sound_s);
+    // It comes first only with what it needs soon. A few batches may be hours of files.
+    const double soon = std::max(reach.least_s * taker.sound_samples_s(), BatchOf(taker));
+    const double share =
+        std::min(PartOf(left, taker.sound_samples_s(), sound_s), std::max(soon, 2 * half));
     want.is_last = taker.is_sound() && wish >= share;
     want.target = std::min(wish, share);
     spare -= want.target;

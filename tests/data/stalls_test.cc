@@ -215,6 +215,15 @@ TEST(Stalls, ANewcomerGetsAFileThoughEachOtherSiteHasOnlyOneLeft) {
   EXPECT_GT(takers.back().due[1], 0U);
 }
 
+TEST(Stalls, AYieldingTakerGetsAFileUnlessTheSoundOnesAreDownToTheirLast) {
+  for (std::uint64_t each = 1; each <= 4; ++each) {
+    std::vector<data::Taker> takers(2, {.samples_s = 0.01, .batch = 1, .unused = {each, 0}});
+    takers.push_back({.samples_s = 20, .batch = 1, .yielding_samples_s = 20});
+    data::Deal(takers, {}, {.least_s = 24, .most_s = 7200});
+    EXPECT_EQ(takers.front().due[0], 1U);
+  }
+}
+
 TEST(Stalls, AStreamsRegionHoldsHoursOfFilesAndKeepsThemInAShortCut) {
   LeasedRun run({});
   for (std::uint32_t region = 0; region < 3; ++region)
