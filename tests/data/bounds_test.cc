@@ -5,6 +5,7 @@
 
 #include "base/convert.h"
 #include "data/leased_run.h"
+#include "global/leader/data_share.h"
 #include "ledger/data_history.h"
 
 namespace headwater {
@@ -92,6 +93,27 @@ TEST(Bounds, AStateInSlicesGivesThePositionsAtEveryEntry) {
               followed.State().SerializeAsString());
   }
   EXPECT_GE(wholes, 3);
+}
+
+TEST(Bounds, ReportsOfManyBarsKeepToTheBudget) {
+  constexpr std::size_t kBudgetBytes = 150'000 / 8;  // Of each second, for two hubs' reports.
+  ClusterConfig config;
+  config.regions.resize(3);
+  config.regions[0].budget_mbit_s = 0.15;
+  ReportPacer pacer;
+  proto::Report whole;
+  for (std::int64_t sample = 0; sample < 50'000; ++sample) {
+    if (sample % 200 == 0) whole.mutable_demand()->add_bars();
+    whole.mutable_demand()->mutable_bars()->rbegin()->add_samples(1 + sample);
+  }
+  std::size_t sent = 0;
+  for (Instant now; now < Instant() + 60s; now += 100ms) {
+    proto::Report report = whole;
+    if (pacer.Admit(report, /*votes=*/true, DataBytesPerS(config), now))
+      sent += report.ByteSizeLong();
+  }
+  EXPECT_LT(2 * sent, 60 * kBudgetBytes / 8);
+  EXPECT_GT(2 * sent, 60 * kBudgetBytes / 20);
 }
 
 TEST(Bounds, ALargeTallyIsRarelyRepeatedAndTheLeaderKeepsIt) {

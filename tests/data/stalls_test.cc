@@ -183,6 +183,7 @@ TEST(Stalls, AHubThatKeepsCrashingIsSilentAlsoToLeadersThatKeepChanging) {
     if (second % 3 == 0) run.RestartHub(1);
     if (second % 10 == 0) run.ChangeLeader();
   }));
+  EXPECT_EQ(SetOf(run).PassesDone(), 1U);
 }
 
 TEST(Stalls, ASiteThatReachesOnlyTheHeadIsSilentThoughItDialsAgain) {
@@ -195,6 +196,7 @@ TEST(Stalls, ASiteThatReachesOnlyTheHeadIsSilentThoughItDialsAgain) {
     EXPECT_TRUE(EndsPass(run, 85, [&](int second) {  // The work alone takes 75 s.
       if (second % 4 == 0) run.Redial(other);
     }));
+    EXPECT_EQ(SetOf(run).PassesDone(), 1U);
   }
 }
 
@@ -233,6 +235,17 @@ TEST(Stalls, AStreamsRegionHoldsHoursOfFilesAndKeepsThemInAShortCut) {
   run.RunFor(60);
   EXPECT_GT(SetOf(run).LeaseOf(1).count(), 120U);
   EXPECT_GT(SetOf(run).free.count(), 1000U);
+}
+
+TEST(Stalls, AStreamsRegionKeepsItsLeaseInAShortCutBeforeAnyFileHasEnded) {
+  LeasedRun run({});
+  for (std::uint32_t region = 0; region < 3; ++region)
+    run.AddSite(region, 0.1, OneSet(300, 1, 1)).rows_of = [](std::uint64_t) { return 3000; };
+  run.RunFor(10);  // The pass takes eight hours.
+  ASSERT_FALSE(SetOf(run).LeaseOf(1).empty());
+  run.CutOff(1, true);
+  run.RunFor(60);
+  EXPECT_FALSE(SetOf(run).LeaseOf(1).empty());
 }
 
 TEST(Stalls, ThreeRefusalsDoNotStallALoopOverAnEndlessSet) {

@@ -28,6 +28,17 @@ def test_a_site_with_hundreds_of_sets_keeps_its_hub(tmp_path, caplog):
     assert "the hub has stopped reading" not in caplog.text
 
 
+def test_a_site_that_trains_on_the_largest_mixture_keeps_its_hub(plain_run, caplog):
+    tally = Tally(plain_run, 1)
+    sets = [Data(f"language {number}", 10**6) for number in range(512)]
+    batches = iter(tally.site.batches(sets, 1024))
+    step_until(
+        lambda: "lost the hub" in caplog.text or tally.site.progress.steps > 2000,
+        lambda: tally.train([next(batches) and [0]]),
+    )
+    assert "lost the hub" not in caplog.text
+
+
 def test_an_update_may_hold_tens_of_thousands_of_files(plain_run):
     """An outage makes a single update of them all."""
     tally = Tally(plain_run, 1)
