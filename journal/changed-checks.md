@@ -408,7 +408,7 @@ The jury's tests gave a flipped site a scripted loss, which a sound site with dr
 
 | Before | Now |
 |---|---|
-| Seven `Jury` tests of flips, found within 24 to 60 steps, and four expected failures | `SignTrial.*Flip*`, on sites that really train. They allow 120 steps or more, since three trials take longer. Only the site without a loss is still an expected failure |
+| Six `Jury` tests of flips, found within 24 to 60 steps, and four expected failures | `SignTrial.*Flip*`, on sites that really train. They allow 120 steps or more, since three trials take longer. Only the site without a loss is still an expected failure |
 | A loss that jumps and goes on up is a fault | It is none |
 | A flipped region is released if its loss doesn't fall | Gone with that rule. Such a region isn't quarantined |
 | `test_a_flipped_region_is_found_by_the_other_regions_work` raised its loss until it was refused | Its loss is a function of its weights. It has a `max_staleness` of 100, since its versions of a step or two cut trials short. Without that, the plain rule's flip wasn't found in 90 s |

@@ -6,7 +6,7 @@
 
 **Fix.** A stripe tells the head, once in each heartbeat, that a rank's upload is coming in. An idle data connection doesn't count, so a site whose control connection is dead is still removed.
 
-**Test.** `Stripes.ASiteIsNotSilentWhileAnyStripeGetsItsUpdate`.
+**Test.** `Stripes.ASiteIsNotSilentWhileAnyStripeGetsItsUpdate`. One rerun of that scenario removed no site, which alone proves little.
 
 **Crowded cores.** By reading, [the hub's own load can't cause a removal](overloaded-hub-removes-sites.md). A site that gets no CPU for 0.8 T sends what a paused one does, and P5 must remove it.
 
