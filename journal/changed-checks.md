@@ -422,3 +422,13 @@ The jury's tests gave a flipped site a scripted loss, which a sound site with dr
 | One region exports the sum of its steps | It required a running mean, and failed in 6 of 24 runs on two crowded cores. There the outage's version was the last with work, so the run had no mean | The ledger says whether `drain` must name a mean, or must not |
 | A site's groups have the job's timeout | It required [the floor that was the bug](bugs/hung-rank-holds-the-others.md) | It requires the job's timeout |
 | Readers past the limit are turned away | It counted to 128 connections | It counts to 256, and requires the error's cause and the operator's way in |
+
+## Expected failures of leases and limits that became tests
+
+| Test | What changed with its fix | Now |
+|---|---|---|
+| A stream's region in a short cut | The cut came only after some files had ended | A second reader found that weaker. The old case is back, beside the new one |
+| A crashing hub, and a half-connected site | The pass only had to be over | It must be done again |
+| A site with hundreds of sets | It no longer trained on the mixture | The test with 2,000 steps is back, beside the one with a paused hub |
+| Reports with 50,000 bars | It was deleted | It is back, with an eighth of its old bound |
+| Finished sets stay in every claim | It required a claim with only the open set | Claims list only changes. After 4,096 finished sets, the claim must be empty |
