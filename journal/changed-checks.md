@@ -408,11 +408,12 @@ The jury's tests gave a flipped site a scripted loss, which a sound site with dr
 
 | Before | Now |
 |---|---|
-| Six `Jury` tests of flips, found within 24 to 60 steps, and four expected failures | `SignTrial.*Flip*`, on sites that really train. They allow 120 steps or more, since three trials take longer. Only the site without a loss is still an expected failure |
+| Six `Jury` tests of flips, found within 24 to 60 steps, and four expected failures | `SignTrial.*Flip*`, on sites that really train. They allow 120 steps or more, since three trials take longer. The site without a loss and the two with a flat loss are still expected failures. A second reader found those two missing, with a slow site's release and a flip after a blend. All four are back |
 | A loss that jumps and goes on up is a fault | It is none |
 | A flipped region is released if its loss doesn't fall | Gone with that rule. Such a region isn't quarantined |
-| `test_a_flipped_region_is_found_by_the_other_regions_work` raised its loss until it was refused | Its loss is a function of its weights. It has a `max_staleness` of 100, since its versions of a step or two cut trials short. Without that, the plain rule's flip wasn't found in 90 s |
-| A next phase had to count from its idle peers' first missed round | From the third, since they may only be late. The test also demands that 4 times the peak stays limited |
+| `test_a_flipped_region_is_found_by_the_other_regions_work` raised its loss until it was refused | Its loss is a function of its weights. It alone has a `max_staleness` of 100, since its versions of a step or two cut trials short. Without that, the plain rule's flip wasn't found in 90 s, which is now a known issue |
+| The peers' loss climbed by 0.3, and later by 0.1 | Both run |
+| A next phase had to count from its idle peers' first missed round | From the third, since they may only be late. The test also demands that 4 times the peak stays limited. Its phases have 40 rounds, as before, and 80 |
 
 ## Four tests that fixes outdated
 

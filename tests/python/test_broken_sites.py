@@ -40,10 +40,9 @@ class Member:
 
 
 class Run(SharingHubs):
-    def __init__(self, root, settings, regions):
+    def __init__(self, root, settings, regions, promises=""):
         super().__init__(root, settings, stripes=2, regions=[*dict.fromkeys(regions)])
-        # Its versions hold a step or two, and would cut each trial short.
-        self.edit("[promises]\n", "[promises]\nmax_staleness = 100\n")
+        self.edit("[promises]\n", f"[promises]\n{promises}\n")
         self.members = []
 
     def __exit__(self, *_):
@@ -148,7 +147,8 @@ def agree(run, odd):
 @pytest.mark.parametrize("settings", [LocalRun.QUICK, LocalRun.PLAIN], ids=["default", "plain"])
 def test_a_flipped_region_is_found_by_the_other_regions_work(tmp_path, settings):
     regions = ["north", "east", "south", "west"]
-    with Run(tmp_path / "run", settings, regions) as run:
+    # A known issue: versions of a step or two cut each trial short, under the default.
+    with Run(tmp_path / "run", settings, regions, "max_staleness = 100") as run:
         odd = run.join(regions)
         agree(run, odd)
         odd.sign, odd.slope = -1, 0.05

@@ -361,14 +361,14 @@ TEST(Jury, NoiseThatLeavesManyValuesUnmovedIsNotReleased) {
 constexpr Trial::Site kRunsOff{.common = -0.2F, .own = 1, .climb = 0.5};
 
 TEST(Jury, ALossThatClimbsIsNoFaultIfAllHaveItOrNobodyOpposesTheSite) {
-  for (const bool all : {true, false}) {
+  for (const double peers_climb : {0.0, 0.1, 0.3}) {
     Trial trial(3);
     trial.Run(40);
     trial.sites[0] = kRunsOff;
-    if (!all) trial.sites[0].common = 0;
-    trial.sites[1].climb = trial.sites[2].climb = all ? 0.1 : 0;
+    if (peers_climb == 0) trial.sites[0].common = 0;
+    trial.sites[1].climb = trial.sites[2].climb = peers_climb;
     trial.Run(100);
-    EXPECT_EQ(trial.findings, 0) << all;
+    EXPECT_EQ(trial.findings, 0) << peers_climb;
   }
 }
 

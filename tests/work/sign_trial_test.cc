@@ -274,6 +274,49 @@ TEST(SignTrial, AFlipIsFoundThoughTheSiteIsSlowHasOtherDataOrSeldomReports) {
   }
 }
 
+TEST(SignTrial, ASlowFlippedSiteIsReleasedInAsManyOfItsOwnSteps) {
+  Bowls run({});
+  run.sites[0] = {.offset = kApart.offset, .slower = 4};
+  run.Run(4 * 40);
+  run.sites[0].sign = -1;
+  run.Run(4 * 120);
+  ASSERT_THAT(run.broken, ElementsAre("0"));
+  run.sites[0] = {.slower = 4};
+  run.MoveBottom();
+  run.Run(4 * 80);
+  EXPECT_THAT(run.broken, IsEmpty());
+}
+
+TEST(SignTrial, AFlipIsFoundAtASiteThatHasBlendedInHarderData) {
+  Bowls run({});
+  run.Run(40);
+  run.sites[0].drift = 0.03F;
+  run.Run(40);
+  ASSERT_EQ(run.findings, 0);
+  run.sites[0] = {.sign = -1, .offset = run.sites[0].offset};
+  run.Run(120);
+  EXPECT_THAT(run.broken, ElementsAre("0"));
+}
+
+// No trial moves such a loss by a tenth, however far the site runs off.
+constexpr Bowls::Site kFlatAndFlipped{.sign = -1, .offset = kApart.offset, .floor = 1e30};
+
+TEST(SignTrial, KnownBugAWrongSignFromTheFirstStepIsFoundThoughTheLossIsFlat) {
+  Bowls run({});
+  run.sites[1] = kFlatAndFlipped;
+  run.Run(160);
+  KnownBug([&] { EXPECT_THAT(run.broken, ElementsAre("1")); });
+}
+
+TEST(SignTrial, KnownBugAFlippedRegionIsFoundThoughItsLossIsFlat) {
+  Bowls run({.sites = 1, .has_others = true});
+  run.sites[0].floor = kFlatAndFlipped.floor;
+  run.Run(40);
+  run.sites[0] = kFlatAndFlipped;
+  run.Run(160);
+  KnownBug([&] { EXPECT_THAT(run.broken, ElementsAre("0")); });
+}
+
 TEST(SignTrial, ALastingTugIsTriedEverLessOften) {
   Bowls run({});
   run.sites[0].offset = 2;

@@ -431,14 +431,14 @@ TEST(SizeLimit, APeerThatHungInTheWarmUpLimitsNoSizeThatHasCountedSince) {
 }
 
 TEST(SizeLimit, APhaseThatBeginsAtTheEndOfADecayCountsThoughTheLastStaysJoined) {
-  for (const double before : {0, 1}) {
+  for (const auto& [before, rounds] : {std::pair(0.0, 40), {0, 80}, {1, 40}, {1, 80}}) {
     for (const double rate : {1, 4}) {
       Members all(3);
       for (const std::vector<double>& rates : {std::vector<double>{1, 1, before},
                                                {0.001, 0.001, 0.001 * before},
                                                {0.001, 0.001, rate}}) {
         all.rates = rates;
-        all.Limited(80);
+        all.Limited(rounds);
       }
       all.rates = {0, 0, rate};
       EXPECT_EQ(all.Limited(2).back(), 2) << "its peers may only be late";
