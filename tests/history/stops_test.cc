@@ -89,10 +89,8 @@ TEST_F(ThinStopTest, TheOthersCloseWithoutAHubThatCanSendNextToNothing) {
   EXPECT_LT(StopAll(run_), 5);
 }
 
-TEST(Removals, AHubThatHearsOfItsClosureFirstBlamesNoRival) {
-  ScriptedRun run({.regions = 4});
-  ASSERT_TRUE(run.Advance(5));
-  run.world().machine(3).paused_until = run.world().now() + std::chrono::seconds(15);
+// The other hubs remove region 3, whose own file still lists it.
+void ExpectNoRivalAfterRemoval(ScriptedRun& run) {
   std::vector<RegionConfig> regions = run.config(0).regions;
   regions[3].removed = true;
   for (const RegionId region : {0, 1, 2}) run.head(region).SetRegions(regions);
@@ -100,6 +98,23 @@ TEST(Removals, AHubThatHearsOfItsClosureFirstBlamesNoRival) {
   ASSERT_FALSE(run.head(3).superseded());
   ASSERT_TRUE(run.Until([&] { return ledger.standing(3).nonce == 0; }));
   EXPECT_FALSE(run.head(3).superseded());
+}
+
+TEST(Removals, AHubThatHearsOfItsClosureFirstBlamesNoRival) {
+  ScriptedRun run({.regions = 4});
+  ASSERT_TRUE(run.Advance(5));
+  run.world().machine(3).paused_until = run.world().now() + std::chrono::seconds(15);
+  ExpectNoRivalAfterRemoval(run);
+}
+
+TEST(Removals, AHubThatWasCutOffMeanwhileBlamesNoRival) {
+  ScriptedRun run({.regions = 4});
+  ASSERT_TRUE(run.Advance(5));
+  World& world = run.world();
+  const Instant end = world.now() + std::chrono::seconds(15);
+  for (RegionId peer = 0; peer < world.regions(); ++peer)
+    world.link(3, peer).cut_until = world.link(peer, 3).cut_until = end;
+  ExpectNoRivalAfterRemoval(run);
 }
 
 }  // namespace

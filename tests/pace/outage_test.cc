@@ -80,6 +80,16 @@ INSTANTIATE_TEST_SUITE_P(HealsOfSeconds, TwoOutages, testing::Values(2, 3, 5));
 // At the main job's pace, these 60 steps are those of six versions.
 TEST(Outage, OneOfSixVersionsEndsWithNoGain) { EXPECT_NEAR(GainAfterAnOutage(24, 0.4), 1, 0.1); }
 
+class OutageOfAFewLongVersions : public testing::TestWithParam<double> {};
+
+// A cut of 10 s has 50 steps, which are those of three versions.
+TEST_P(OutageOfAFewLongVersions, EndsWithNoGain) {
+  EXPECT_NEAR(GainAfterAnOutage(GetParam(), 0.2), 1, 0.1);
+}
+
+INSTANTIATE_TEST_SUITE_P(CutsOfSeconds, OutageOfAFewLongVersions,
+                         testing::Values(9.5, 10, 10.5, 11, 12));
+
 TEST(Outage, OneOfFourLongVersionsEndsWithNoGain) { EXPECT_EQ(GainAfterAnOutage(13, 0.2), 1); }
 
 // The momentum remembers as many, so ordinary versions of that length have this gain too.

@@ -60,10 +60,24 @@ void CheckCarry(const proto::OuterRule& rule, const proto::OuterRule& last) {
     return World::Require(rule.carry() == last.look_ahead() - rule.look_ahead(),
                           "a change of the rule's constants moves the prediction");
   }
-  const bool stops_short = rule.closing() && rule.carry() < last.look_ahead();
+  // After a user's momentum, only by rounding.
+  const bool stops_short = rule.closing() && last.momentum() != 0 &&
+                           rule.carry() < last.look_ahead() &&
+                           (last.hold() != 0 || rule.carry() > last.look_ahead() - kTolerance);
   World::Require((rule.carry() == last.look_ahead() || stops_short) && rule.momentum() == 0 &&
                      rule.rate() <= 1,
                  "the end of a run or an outage adds more than regions had trained from");
+}
+
+// A closing after the default rule carries the `least` that holds every step once. Of the rest of
+// the look-ahead, it keeps as much as the work went along M, or as the sites' steps have shrunk.
+void CheckKeptLead(const proto::OuterRule& rule, const proto::OuterRule& last, double least,
+                   const proto::Drift& drift) {
+  const double shrunk = drift.recent() < drift.lasting() ? 1 - drift.recent() / drift.lasting() : 0;
+  const double kept = std::min(1.0, std::max<double>(drift.alignment(), shrunk));
+  const double spare = std::max(0.0, last.look_ahead() - least);
+  World::Require(rule.carry() > last.look_ahead() - (1 - kept) * spare - kTolerance,
+                 "a closing version takes back more of the lead than the drift allows");
 }
 
 // The end of an outage has a gain of 1, so it undoes no discount. Before their cutbacks its shares
@@ -250,6 +264,13 @@ void ModelChecker::FollowSteps(const proto::OuterRule& rule) {
 
 void ModelChecker::Apply(const std::vector<double>& step, const proto::OuterRule& rule) {
   CheckCarry(rule, last_rule_);
+  if (rule.closing() && last_rule_.hold() != 0 && last_rule_.momentum() != 0) {
+    double least = 1 - last_rule_.rate() * (1.0 + last_rule_.momentum());
+    for (const auto& [in_weights, in_momentum] : unpaid_)
+      least = std::max(least, (1 - kTolerance - in_weights) / in_momentum);
+    const proto::Manifest last = chosen_.at(chosen_.IndexOf(weights_.size() - 1));
+    CheckKeptLead(rule, last_rule_, least, last.drift());
+  }
   FollowSteps(rule);
   std::vector<double> weights = weights_.back();
   for (std::size_t index = 0; index < step.size(); ++index) {
