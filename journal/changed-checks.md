@@ -433,3 +433,15 @@ The jury's tests gave a flipped site a scripted loss, which a sound site with dr
 | A site with hundreds of sets | It no longer trained on the mixture | The test with 2,000 steps is back, beside the one with a paused hub |
 | Reports with 50,000 bars | It was deleted | It is back, with an eighth of its old bound |
 | Finished sets stay in every claim | It required a claim with only the open set | Claims list only changes. After 4,096 finished sets, the claim must be empty |
+
+## Three checks that a second reader found weaker, and one that was split
+
+| Check | What had changed | Now |
+|---|---|---|
+| An outage of a few long versions | The cut went from 10 s to 13 s | `OutageOfAFewLongVersions` cuts for 9.5, 10, 10.5, 11 and 12 s, with the old limit, beside the cut of 13 s. All five pass, so none is marked. But they are [at a border](bugs/short-outage-is-late-work.md), and 10 s failed in an earlier build. That bug stays open, with the leader's test as its expected failure |
+| A removed hub blames no rival | Its cut of 15 s became a pause | `Removals.*` runs both, and both pass |
+| The simulator's closing carry | It could be anything under the look-ahead, with no lower bound if M held no step | After a rule with no momentum it is exact again, and after a user's momentum it may fall short only by rounding. After the default rule it must reach the least carry that holds every step once, plus the part of the rest that the drift keeps |
+| K8's `test_a_cut_off_hub_refuses_a_disk_of_an_earlier_start_with_the_same_file` | It was split into `disk` and `machine`, and creates the `formatted` folder, as the package does | An old disk must be refused. A machine whose mark is restored too is still an expected failure. Neither case runs without that folder |
+
+After the default rule, the carry is still a range, which ends at the look-ahead. A leader reads only some of the earlier rules, and may carry more for the others.
+Of 93 such closings in `history_test` and the simulator, 85 were within 0.0005 of the lower bound, and the furthest was 0.037 above it. The drift raised that bound by over 0.01 in only two.
