@@ -20,7 +20,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`begin` started the run over, and the spares' copies were overwritten](begin-overwrites-the-last-copy.md)
 - [A mistaken `headwater begin` started a second history](begin-starts-a-second-history.md)
 - [With bf16 parameters, weight decay made the weights grow](bf16-decay-grows-weights.md)
-- [A sound site that blended in new data was quarantined (open for a blend that speeds up)](blend-is-taken-for-a-wrong-sign.md)
+- [A sound site that blended in new data was quarantined](blend-is-taken-for-a-wrong-sign.md)
 - [A stripe that caught up on borrowed budget looked like overspending](borrowed-budget-looks-overspent.md)
 - [A buffer that went back to its first infinity was exported with an old value (open for other huge values)](buffer-back-at-infinity.md)
 - [Buffers left the values that sites gave them](buffers-add-up.md)
@@ -36,9 +36,12 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A change of voters made a whole disk count as empty](change-names-a-former-spare.md)
 - [A wide buffer kept only 24 bits of its distance from its first value](changed-buffer-is-rounded.md)
 - [Chaos seeds starved each other, and reported broken promises](chaos-seeds-starve-each-other.md)
+- [Pods with IPv6 addresses listened only on IPv4](chart-listens-on-ipv4-only.md)
+- [After `uncap` and an upgrade, no pod could start](chart-spoils-caps.md)
 - [The simulator called a true verdict false](checker-misses-a-last-entry.md)
 - [A distributed checkpoint's load was undone in a new run](checkpoint-load-in-new-run.md)
 - [A checkpoint starved a thin hub's sketch for good](checkpoint-starves-sketch.md)
+- [Closing on the prediction exported a worse model than the sites had (partly open)](closing-amplifies-last-noise.md)
 - [A closing version applied a residual of any age as fresh](closing-applies-ancient-work.md)
 - [A run that went on applied its closing version again](closing-delta-counts-twice.md)
 - [A command acted on another hub than the one that it named](command-reaches-wrong-hub.md)
@@ -50,11 +53,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An export lacked a quarter of its earliest steps](constants-revalue-work.md)
 - [A NumPy line search in fp16 was stopped near convergence](converged-line-search-is-refused.md)
 - [Members that shared a checkpoint drew the same random numbers](copied-checkpoint-same-batches.md)
+- [Copies for a spare flooded a thin LAN, and the spare took healthy stripes](copies-flood-a-thin-lan.md)
 - [A copy deleted the kept version that its holder was about to borrow](copy-drops-a-lacked-pin.md)
+- [`verify --export` couldn't read a copy of any stripe but 0](copy-gives-no-export.md)
 - [A float count that began at zero was refused as a mask (open)](count-is-taken-for-a-mask.md)
 - [A large buffer made a sketch's coarsest pass count as the version](counter-spoils-sketch.md)
 - [In C++, `Leave` sent a load that followed a step at a rate of zero](cpp-leave-sends-a-load.md)
 - [A C++ site's last steps were lost if one rank was late to `Leave`](cpp-rank-ends-late.md)
+- [The crash of a drained hub changed a restored model](crash-closes-a-restore.md)
 - [A hub's crash dropped what its codecs held back](crash-drops-residuals.md)
 - [A hub that kept dying before it was ready fired no alert](crash-loop-fires-no-alert.md)
 - [One hub's crash loop silenced the alert for no versions](crash-loop-pages-nobody.md)
@@ -70,6 +76,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Reported weight decay acted 4 to 5 times](decay-is-amplified.md)
 - [Weight decay acted a third as much in an outage, and twice in a first delta](decay-misses-its-gain.md)
 - [A DeepSpeed site that resumed after a rewind kept its old step](deepspeed-schedule-misses-rewind.md)
+- [A site that flushes denormals was told to check its memory](denormals-pass-for-bad-memory.md)
 - [Buffers had values that nobody wrote, after a large change](differences-round-buffers.md)
 - [The third load of a distributed checkpoint ended the job](distributed-loads-end-the-job.md)
 - [At 1.2 bits, the codec's noise stays in some exports (partly open)](dither-noise-stays.md)
@@ -131,7 +138,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Two old disks among five voters undid acknowledged versions](former-voters-fork-the-run.md)
 - [An fp16 export had infinities](fp16-export-has-infinities.md)
 - [An fp8 buffer of ones reached another site as 56](fp8-buffer-read-as-number.md)
-- [After a burst of versions, fresh work is discounted (open)](fresh-work-is-discounted.md)
+- [After a burst of versions, fresh work was discounted](fresh-work-is-discounted.md)
 - [A hub that was frozen or cut off confirmed work that no version could take](frozen-hub-confirms-stale-work.md)
 - [A pipeline with a wholly frozen stage can't join (open)](frozen-stage-cannot-join.md)
 - [FSDP1 could not train with frozen weights, or without sharding](fsdp1-frozen-or-unsharded.md)
@@ -141,6 +148,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A spare with no room kept a stripe from the worker that had returned](full-spare-keeps-the-stripe.md)
 - [`status` counted the vote of a hub whose worker's disk was full](full-worker-counts-as-vote.md)
 - [With `per_step`, a `give_back` right after a dropped step was ignored (partly open)](give-back-after-a-dropped-step.md)
+- [`give_back` in a loop that accumulates made repeats with no record](give-back-hides-repeats.md)
 - [A decay with another formula ruined the model, and nothing was refused](guessed-decay-ruins-the-run.md)
 - [Guessing loads at NumPy and C++ sites lost honest work (open)](guessed-loads.md)
 - [A machine that was stopped for service ended before its spare had the pins](handover-ends-before-pins.md)
@@ -156,10 +164,10 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A hub with a new disk gave up one checkpoint after another](hub-chases-checkpoints.md)
 - [A hub that had begun to serve stopped again](hub-stops-serving.md)
 - [A hub with a good link stayed a few versions behind for good](hub-trails-for-ever.md)
-- [If one rank hangs, the others wait 30 minutes (open)](hung-rank-holds-the-others.md)
+- [If one rank hung, the others waited 30 minutes](hung-rank-holds-the-others.md)
 - [Fresh work was refused as stale after steps with no tokens](idle-steps-age-fresh-work.md)
 - [Steps at a rate of zero made a quiet job's export worse](idle-steps-worsen-a-quiet-job.md)
-- [A thin region loses its work if most of the model is idle (open)](idle-values-starve-the-sketch.md)
+- [A thin region lost its work if most of the model was idle (partly open)](idle-values-starve-the-sketch.md)
 - [A buffer of type `kInt64` didn't come back exactly past 24 bits](int64-count-is-rounded.md)
 - [A site's integer buffers and the run's could differ for good](integers-part-from-the-run.md)
 - [`is_handed_in` was false for applied work](is-handed-in-is-false.md)
@@ -173,6 +181,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A finite float64 buffer above 3.4e38 keeps a site out, as "not finite" (open)](large-float64-buffer-is-called-nan.md)
 - [A sound model with large weights had every delta refused](large-weights-are-refused.md)
 - [An optimizer that scales its own rate gets less weight decay than alone](lars-gets-less-decay.md)
+- [A pass whose last step had no tokens ended in an error](last-batch-without-tokens.md)
 - [An edit after the last step was not sent](last-edit-is-not-sent.md)
 - [An `editing` block put masked weights into the export (partly open)](last-edit-unmasks-the-export.md)
 - [The rounding of a leaving site's last update was never sent](last-rounding-is-not-sent.md)
@@ -188,6 +197,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`leave` succeeded though the last step had been dropped with a load](leave-confirms-a-step-dropped-with-a-load.md)
 - [`leave` confirmed steps that it had thrown away](leave-confirms-dropped-work.md)
 - [A `leave` inside a step sent that step, but gave its batch back](leave-in-a-step-repeats-a-batch.md)
+- [Ranks that left with unequal steps aborted their hub](leaving-ranks-abort-the-hub.md)
 - [Open: a hub's memory and start grow with the ledger](ledger-grows-without-bound.md)
 - [A loop that left an iteration lost samples, or repeated them](left-iteration-loses-samples.md)
 - [A region that a new run left out kept its power there](left-out-region-keeps-its-power.md)
@@ -202,13 +212,15 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A step that was dropped for one rank's load still counted on the others](load-on-one-rank-drops-half-a-step.md)
 - [A load rewound an integer buffer that the loop kept](load-rewinds-an-integer.md)
 - [A NumPy or C++ site's load erased other sites' writes to buffers](load-rewinds-buffers.md)
-- [A NaN in a local parameter outlasts the reset (open)](local-parameter-stays-nan.md)
+- [A NaN in a local parameter outlasted the reset](local-parameter-stays-nan.md)
 - [`local=` couldn't name a parameter that had a master](local-parameter-with-master-is-refused.md)
 - [With little noise and long versions, the export is worse than one site's model (open)](long-versions-end-worse.md)
 - [The Lookahead of timm took back other sites' work](lookahead-goes-unnoticed.md)
 - [A path that loses a quarter of its packets was used, though a relay was sound](lossy-path-is-used.md)
 - [A hub that had lost its revocations took an incomplete list for whole](lost-list-is-mended-by-one-that-missed.md)
+- [One lost machine stopped its region's rounds until the whole model had crossed the LAN](lost-machine-stops-rounds.md)
 - [With two heads, updates that were called lost were applied](lost-update-is-applied.md)
+- [A head that lost a worker during a vote fell silent](lost-worker-costs-the-lead.md)
 - [A site with too low a rate got its only peer limited for good](low-rate-silences-peer.md)
 - [Versions stop when the majority comes to need a replica that was left behind](majority-needs-a-thin-replica.md)
 - [A mixture of many sets made sites wait, and train repeats](many-sets-starve.md)
@@ -219,15 +231,17 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A flipped bit in a hub's memory gave one version two digests](memory-error-is-served.md)
 - [A damaged ledger entry, which was mended at once, ended `backup --every`](mendable-damage-ends-backups.md)
 - [A hub refused the right cluster file after one start with a slip](mended-cluster-file-is-refused.md)
-- [While a shard is being mended, the hub says that a pinned version is gone (open)](mended-version-is-called-gone.md)
+- [While a shard was being mended, the hub said that a pinned version was gone](mended-version-is-called-gone.md)
 - [A merge overwrote what the library didn't have of a buffer](merge-overwrites-own-buffers.md)
 - [A dropped update was also reported as applied](merged-receipt-covers-dropped-update.md)
+- [Messages grew with the sets and bars until they stopped a site or the run](messages-grow-with-the-data.md)
 - [With 32 regions at the thinnest budget, messages overspent it](messages-overspend-the-floor.md)
 - [One site's miscount took the run, and ended it](miscount-ends-the-run.md)
 - [Prodigy's weight decay was overstated, and ruined the model](misread-decay-ruins-the-run.md)
 - [SGD with momentum diverges at rates that one site bears (open)](momentum-rings-at-high-rates.md)
 - [A run from a narrow export refused a site that had loaded it](narrow-export-refuses-its-own-weights.md)
 - [A version of -1 was taken for the largest number](negative-version-is-huge.md)
+- [An `editing` block inside another stopped the job](nested-editing-stops-the-job.md)
 - [A change of addresses made every head give way to an empty spare](new-address-fences-every-head.md)
 - [A change to `channels_last` after `join` was refused as an edit](new-layout-is-refused.md)
 - [A new leader limited a region that the old one counted in full](new-leader-limits-sound-region.md)
@@ -247,13 +261,17 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The next run on a machine admitted no site](next-run-admits-no-site.md)
 - [An export lacked the last work, for want of a closing version](no-closing-version.md)
 - [Under plain averaging a thin region never got a sketch](no-momentum-gets-no-sketch.md)
+- [A sound backup of 0.3.0 was refused as malformed](old-backup-with-hidden-file.md)
 - [A program of the last release loaded the new library, and crashed](old-binary-meets-new-library.md)
 - [An old disk that passes for current loses acknowledged versions (open)](old-disk-passes-for-current.md)
 - [An old drain came back by itself](old-drain-returns.md)
+- [A new head lacked old entries for over a minute](old-entries-come-last.md)
+- [A hub with an old cluster file shut a new voter out](old-file-shuts-a-voter-out.md)
 - [Old spares turned a second run from a backup into the first](old-spares-replace-a-second-branch.md)
 - [An earlier `unpin` undid a confirmed pin](old-unpin-comes-back.md)
 - [A site that once changed an integer buffer erased the others' later writes](old-write-erases-newer.md)
 - [With an older transformers, a fast member ended early](older-trainer-quits-early.md)
+- [One of two DeepSpeed engines skipped a step, and the repeat had no record](one-engines-skip-hides-a-repeat.md)
 - [One hub's `history` key deleted every hub's kept versions](one-hub-erases-history.md)
 - [After most hubs had failed, the one that hadn't ran away from them](one-hub-outruns-the-rest.md)
 - [A scaler's skip of one optimizer gave back a batch that the other had trained](one-optimizers-skip-repeats-a-batch.md)
@@ -267,6 +285,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Sites that rounded differently each trained the whole set](other-cpu-trains-the-set-again.md)
 - [A sound region with another language was quarantined as noise](other-data-is-taken-for-noise.md)
 - [A hub of another history gave a new site its weights before it stopped](other-history-is-served-at-start.md)
+- [A hub of another history runs on once its voters are replaced (open)](other-history-outlives-its-voters.md)
 - [A site with another RoPE base joined with only a warning](other-rope-joins.md)
 - [The version that ended an outage undid the discount of old work](outage-gain-undoes-discount.md)
 - [A hub whitened by its own file, against the ledger's rule](outer-rate-counts-in-each-region.md)
@@ -274,15 +293,17 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A site's own count in a buffer was set back after its hub paused](own-count-falls-back.md)
 - [A count in a float buffer of one site was set back after an outage](own-count-is-set-back.md)
 - [A program with its own `proto/common.proto` aborted before `main`](own-proto-aborts-program.md)
-- [Versions stop if a stripe's larger side has no majority of the voters (open)](owners-reach-no-majority.md)
+- [Versions stopped if a stripe's larger side had no majority of the voters](owners-reach-no-majority.md)
 - [A part that no rank had counted as trained](part-of-no-rank-counts-as-trained.md)
 - [Three things kept a pass from ending](pass-does-not-end.md)
 - [A region's past quarantine stopped the run's count of steps](past-quarantine-stops-the-steps.md)
 - [A path that dropped only large packets cost a region its work, or stopped versions](path-drops-large-packets.md)
 - [A pause of its peers freed a limited site for good](pause-ends-the-limit.md)
 - [One pause let a site's padded steps count for good](pause-hides-padded-steps.md)
+- [A hub's pause ended a site that had just restarted](paused-hub-ends-restarted-site.md)
 - [A test's paused hub went on by itself](paused-hub-is-woken.md)
 - [Paying out a user's momentum lost applied work](pay-out-loses-work.md)
+- [No alert fired when all pods were pending](pending-pods-raise-no-alert.md)
 - [A version that only a minority could rebuild was never stored](pin-is-never-stored.md)
 - [`pin` said "stored on a majority" of a version that one disk had](pin-is-on-one-disk.md)
 - [A recent version was deleted while its pin was on the way](pin-loses-race.md)
@@ -310,6 +331,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A reader could be given an older version than before](reader-goes-back.md)
 - [A reader took a run from a backup for the old run](reader-mixes-two-runs.md)
 - [A slow link was taken for a silent one](reader-times-out-while-data-flows.md)
+- [64 readers filled a hub, and the operator was told that it was down](readers-shut-the-operator-out.md)
 - [`/readyz` can be 200 for a moment after a cut, while the hub is far behind](ready-just-after-a-cut.md)
 - [`/readyz` was 200 for a hub that was far behind](ready-while-behind.md)
 - [Open: a rebooted replica in a bare majority needs an operator](rebooted-replica-needs-an-operator.md)
@@ -319,13 +341,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A Python site's record dated a step before the merge that it began from](recorded-step-begins-too-early.md)
 - [After the documented recovery, exports lacked the frozen tensors](recovered-run-lacks-frozen.md)
 - [A refused site's model kept a new start from beginning](refused-site-blocks-new-start.md)
+- [A site whose updates were all refused held off the closing version](refused-site-holds-off-the-closing.md)
 - [A site that is refused while it waits for samples hangs, and never says why (open)](refused-site-waits-for-samples.md)
 - [The books lost refused tokens in a hub's crash](refused-tokens-vanish.md)
 - [A leader could abort if a region was added while it heard no hub](region-added-while-no-hub-is-heard.md)
 - [A residual that was dropped on its way was never sent again](relay-drops-a-residual.md)
 - [A relay stopped before the hub behind it](relay-stops-before-its-hub.md)
 - [After an operator's quarantine, a site of noise was never caught again](released-noise-is-never-caught.md)
-- [A hub that is paused during its region's removal blames a rival (open)](removed-hub-blames-a-rival.md)
+- [A hub that is paused during its region's removal blames a rival](removed-hub-blames-a-rival.md)
 - [A removed region made versions while `status` said "drained"](removed-region-trains-unseen.md)
 - [After a reboot without its spare, a hub's peers counted the spare as its head](removed-spare-counted-as-head.md)
 - [A table that one stage renamed was counted twice](renamed-constant-counts-twice.md)
@@ -343,7 +366,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A sound site that replayed old data was quarantined as noise](replay-site-is-quarantined.md)
 - [A checkpoint's momentum wasn't checked if it was replayed](replayed-momentum-is-unchecked.md)
 - [A replica of `DataParallel` ran the original model](replica-runs-the-original.md)
+- [`Reader::Report` with an empty `give_up` ended the program](report-without-give-up-aborts.md)
 - [A write that a version had was sent again, over a newer one](resent-write-erases-newer.md)
+- [After a reset, checkpoints couldn't be saved or loaded](reset-breaks-checkpoints.md)
 - [A reset forgets the unconfirmed writes of earlier updates](reset-forgets-earlier-writes.md)
 - [After a reset, Adam's steps were 11 times too large](reset-makes-adams-steps-huge.md)
 - [A Megatron site that was reset while it waited for samples stayed NaN](reset-while-waiting-keeps-nan.md)
@@ -358,12 +383,15 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A start of the head left its workers' stamp too far behind](restart-outruns-witness.md)
 - [A restarted hub took back writes to buffers that were applied](restart-takes-back-applied-writes.md)
 - [A machine that restarted during a change refused its own hub](restarted-machine-refuses-its-hub.md)
+- [A stream's restarted site got no file, though most were unopened](restarted-site-gets-no-file.md)
+- [Versions don't start again while hubs keep restarting (partly open)](restarts-stop-versions.md)
 - [History's commands asked a hub that was left behind](restore-asks-left-behind-hub.md)
 - [Restoring a version with a flipped bit ended a healthy run](restore-of-rotten-version.md)
 - [Restoring the version that ended an outage counted as another outage](restore-repeats-an-outage.md)
 - [After a plain restore, a mixture no longer followed the run's steps](restore-sets-a-mixture-back.md)
 - [`restore` waited for a bare majority's follower that was behind in applying](restore-waits-for-a-slow-follower.md)
 - [A budget that was put right stayed dead for minutes](restored-budget-stays-dead.md)
+- [After a restore or a start from a backup, a drained run's export lacked applied steps](restored-run-is-never-closed.md)
 - [No hub served again after a restore and a restripe](restripe-after-restore.md)
 - [`restripe` silently left a pinned version out](restripe-drops-pin.md)
 - [Revoked credentials worked again after `restripe`](restripe-forgets-revocations.md)
@@ -375,7 +403,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [One region's return passed for an outage of the whole run](return-passes-for-outage.md)
 - [Partly open: a head that returned during its spare's takeover couldn't vote in a bare majority](returning-head-cannot-vote.md)
 - [Partly open: a head that wins stripe 0 back drops the rounds that its spare has made](returning-head-drops-rounds.md)
-- [A voter that missed a replacement refuses the newest cluster file (open)](returning-voter-refuses-the-new-file.md)
+- [A voter that missed a replacement refuses the newest cluster file](returning-voter-refuses-the-new-file.md)
 - [A worker that came back late dropped work that had receipts](returning-worker-drops-receipts.md)
 - [A worker that won its stripe back dropped the rounds that the spare had made](returning-worker-drops-rounds.md)
 - [A `revoke` beside another erased its line, and both said "in force"](revoke-erases-anothers-line.md)
@@ -389,6 +417,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [One large edit of a row went out as work (open)](row-edit-overshoots.md)
 - [Rows that only one region trains learn slowly (the rule's nature)](rows-of-one-region-learn-slowly.md)
 - [`status` called a ruined version good](ruined-version-is-called-good.md)
+- [SAM's reload of BatchNorm's statistics was taken for a load of weights (partly open)](sam-reload-is-taken-for-a-load.md)
 - [A batch sampler that drew on two sets recorded only the last one's samples](sampler-of-two-sets-records-one.md)
 - [A save right after a sparse model's load made that load pass as work](save-hides-a-load.md)
 - [A save that reordered rows in place wasn't noticed](save-that-writes-slices-is-missed.md)
@@ -397,7 +426,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A step that a loss scaler skipped counted as trained](scaler-skip-counts-as-trained.md)
 - [Some schedules didn't go back with the run](schedule-misses-a-rewind.md)
 - [`catch_up` ran a scheduler that stops counting to a rate of zero](scheduler-runs-away.md)
-- [A sealed delta hides an outage from its region's prediction (open)](sealed-delta-hides-an-outage.md)
+- [A sealed delta hid an outage from its region's prediction](sealed-delta-hides-an-outage.md)
 - [`join` dropped a second DeepSpeed optimizer](second-deepspeed-optimizer-is-dropped.md)
 - [A second `leave` confirmed work that was in no version](second-leave-succeeds.md)
 - [The work of a second outage was applied with momentum (partly the rule's nature)](second-outage-gets-momentum.md)
@@ -411,18 +440,20 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [After a worker's restart, a region on a sketch was given an older version](shift-falls-behind-its-sketch.md)
 - [A short outage counts as ordinary late work (partly open)](short-outage-is-late-work.md)
 - [With `per_step`, a step of fewer batches made others done](short-step-loses-batches.md)
+- [Two Trainers shared a set, but numbered its files differently (partly open)](shuffled-files-are-numbered-apart.md)
 - [Under release 5 of `datasets`, a Trainer on shuffled Parquet slept 5 s at each file](shuffled-parquet-sleeps.md)
 - [Trainers that shuffled one stream with different seeds didn't split it](shuffled-stream-is-not-shared.md)
 - [A job's SIGTERM killed the loader's workers, so the loop neither saved nor left](sigterm-kills-loader-workers.md)
 - [Silent connections used up the descriptors that a hub keeps for its disk](silent-connections-use-the-reserve.md)
 - [A mixture with a Sinkhorn router was exported as a Mixtral](sinkhorn-is-no-mixtral.md)
+- [Open: a site that is a round behind at a shift misses the next rounds](site-behind-the-donor-misses-rounds.md)
 - [A site averaged an int64 buffer that the run holds exactly](site-keeps-its-own-int64.md)
 - [Sites stayed on a head that the run didn't count](site-stays-on-replaced-head.md)
 - [A running site took another site's credential, and ended at its next dial](site-takes-anothers-credential.md)
 - [Sites accepted a revoked hub, and a cut-off hub admits a revoked site (open)](sites-accept-a-revoked-hub.md)
-- [After a short cut, a useless sketch keeps a hub from catching up (open)](sketch-blocks-a-rejoin.md)
+- [After a short cut, a useless sketch kept a hub from catching up](sketch-blocks-a-rejoin.md)
 - [A sketch's frame could be coded by the rule of the version before](sketch-frame-by-the-wrong-rule.md)
-- [A site that joins on a sketch gets integers that no site had (open)](sketch-rounds-buffers.md)
+- [A site that joined on a sketch got integers that no site had](sketch-rounds-buffers.md)
 - [A sketch of a small model took most of the link of a hub that could catch up](sketch-slows-catching-up.md)
 - [With sparse updates, a sketch kept a hub on an equal link from catching up](sketch-starves-catch-up.md)
 - [`data skip --set 1` barred another set's samples](skip-bars-the-wrong-set.md)
@@ -432,20 +463,26 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [If a batch's second skip came last, `remain()` raised](skipped-last-batch-fails-the-pass.md)
 - [A step that `GradScaler` skipped was counted](skipped-step-is-counted.md)
 - [A site that skipped its NaN steps was never reset](skipping-site-is-never-reset.md)
+- [A clean stop during a long checkpoint died by a signal](slow-checkpoint-fails-a-stop.md)
 - [With slow disks no leader was elected](slow-disk-elects-no-leader.md)
+- [One site with a thin uplink stopped its region after a machine's restart](slow-donor-stops-the-region.md)
 - [After a hub's reboot, one site's slow uplink held up its region](slow-giver-stalls-region.md)
 - [`Join` started over for ever on a slow link](slow-link-never-joins.md)
 - [Three hubs that caught up at once took over 30 s to rejoin](slow-rejoin-of-several-hubs.md)
+- [One slow site that returned late kept all others from fetching a model](slow-returner-blocks-other-sites.md)
 - [A sound slow site was quarantined](slow-site-is-quarantined.md)
 - [Slow first steps hid a miscount](slow-start-hides-a-miscount.md)
+- [Versions stopped while a step took over 5 s to fsync](slow-step-write-stops-versions.md)
 - [Slow weights from before the join pulled the run back](slow-weights-from-before-the-join.md)
 - [Some small tensors got none of their work](small-tensors-lose-their-work.md)
 - [Changes of under 50 fp32 units reached no version](small-updates-vanish.md)
 - [A first site with a tied head dropped the first weights' own head](smaller-first-site-cuts-the-model.md)
-- [A hub that catches up past a snapshot calls its sound disk damaged (open)](snapshot-reports-false-damage.md)
+- [A hub that caught up past a snapshot called its sound disk damaged](snapshot-reports-false-damage.md)
 - [Three kinds of weight decay still didn't act once (one is now refused)](some-decay-still-acts-wrongly.md)
+- [A site gave up on a sound sample beside bad ones](sound-sample-is-accused.md)
 - [A spare admitted a site whose revocation was confirmed](spare-admits-revoked.md)
 - [A spare that couldn't recover erased the workers' stamps](spare-erases-vouching.md)
+- [A spare that started without its head didn't know of a third voter](spare-misses-the-third-voter.md)
 - [A spare from before `format --again` fenced the new run's head](spare-of-an-earlier-start.md)
 - [After a spare takes a replica's stripe 0 on a thin link, the region's work didn't count for minutes](spare-on-a-thin-link.md)
 - [Two heads kept swapping, and a slow disk was never replaced](spares-swap-and-wait.md)
@@ -473,6 +510,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The versions of a stop made an outage's work stale (a cost of P3)](stop-ages-an-outage.md)
 - [A hub that stopped cleanly dropped what its codecs held back](stop-drops-residuals.md)
 - [Each clean stop of a hub lost a slow site's update](stop-drops-slow-sites-work.md)
+- [Two stops exited with 0, and hid what they had left undone](stop-hides-what-it-left-undone.md)
 - [A run that stopped left a hub's closing delta unjudged](stop-leaves-a-closing-delta.md)
 - [A clean stop lost receipted work when versions were slow](stop-outlasted-by-slow-versions.md)
 - [A stop over very thin links ran out of time, and lost unjudged work](stop-over-thin-links.md)
@@ -488,7 +526,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Stopping a hub's stripes one by one waited 60 s for each](stripes-stop-one-by-one.md)
 - [`status` may call a version good on too little evidence (open)](summaries-vouch-for-versions.md)
 - [Sites wait for samples, or leases move for nothing (open)](supply-stalls.md)
+- [A rebooted survivor gave no backup (partly open)](survivor-gives-no-backup.md)
 - [Putting perturbed weights back with `load_state_dict` dropped the step](swap-back-drops-steps.md)
+- [A handover lost the running mean that `drain` had named](takeover-loses-running-mean.md)
 - [Three takeovers left a pinned version on no hub](takeovers-strand-a-pin.md)
 - [A tensor's name could write a line into a hub's log](tensor-name-forges-log-line.md)
 - [A test of poisoned updates crashed now and then](test-reads-an-empty-list.md)
@@ -524,7 +564,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A search for the rate, or a write to a few rows, can pass as work (open)](unannounced-changes-pass-as-work.md)
 - [The version that undoes a restore was deleted](undo-is-thinned.md)
 - [The version before a restore sometimes never got a digest](undo-version-has-no-digest.md)
-- [With a slow disk in a bare majority, the undo of a restore waits for minutes (open)](undo-waits-for-a-slow-disk.md)
+- [With a slow disk in a bare majority, the undo of a restore waited for minutes](undo-waits-for-a-slow-disk.md)
 - [A frozen layer could change unnoticed if the run had it in another type](unfrozen-layer-is-lost.md)
 - [A spare that couldn't hear its head stopped a bare majority](unheard-spare-stops-versions.md)
 - [With full disks, nothing said why `unpin` freed no room](unpin-frees-no-room.md)
@@ -538,18 +578,24 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An upgraded run paid out the old release's closing version again](upgrade-repeats-closing.md)
 - [An upgraded run's export said that it lacked tensors which no file needs (a contract)](upgraded-export-warns-of-buffers.md)
 - [A run from the first release never compared frozen weights](upgraded-run-admits-other-frozen.md)
+- [A site could be removed as silent in the middle of its upload](uploading-site-is-called-silent.md)
+- [Under a user's momentum, an export lacked most of its last steps (partly open)](users-momentum-keeps-last-steps.md)
 - [Textbook momentum was refused as an optimizer with master weights](velocity-is-taken-for-a-master.md)
 - [`verify --export` saved an earlier run's model](verify-mixes-runs.md)
 - [`verify` passed a damaged claim, and exported an old version](verify-passes-damaged-claim.md)
 - [`verify` passed a disk from which a whole file was deleted](verify-passes-deleted-file.md)
 - [`verify` passed a disk that lacked a pinned version](verify-passes-missing-pin.md)
 - [`verify --export` gave an old version if the disk lacked a chapter](verify-stops-at-a-missing-chapter.md)
+- [A drain closed a restored closing version again](version-is-closed-twice.md)
+- [After all hubs crash, a version's digest can be all zeros (open)](version-loses-its-digest.md)
 - [`vouch` called a sound disk "empty, damaged or replaced"](vouch-calls-a-sound-disk-empty.md)
 - [`status` offered `vouch` for a disk that a spare had replaced](vouch-for-a-replaced-head.md)
 - [`vouch` took a copy that the hub's own machines knew to be old](vouch-takes-a-known-old-copy.md)
 - [A head that was vouched for could vote beside its spare](vouched-head-forks-history.md)
 - [After a wait for samples, `leave` confirmed an edit that it hadn't sent](wait-for-samples-loses-last-edit.md)
 - [A site that waited for samples trains on from old weights (open)](wait-for-samples-makes-work-stale.md)
+- [A site that had waited for samples trained on from old weights (open for NumPy)](wait-is-half-a-step.md)
+- [Each wait for samples skipped a step of the schedule](waits-skip-schedule-steps.md)
 - [After a warm restart of the learning rate, every update was refused](warm-restart-is-refused.md)
 - [Newcomers that warmed up got the run's first site limited](warm-up-limits-first-site.md)
 - [A Lightning job with weight averaging ends in an error (open)](weight-averaging-ends-in-an-error.md)
@@ -563,7 +609,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`credentials` called another run's file valid](wrong-credential-is-valid.md)
 - [One site's wrong weight decay ruined the model](wrong-decay-is-not-limited.md)
 - [A rate that went wrong in an outage passed the limit (open for one site's long update)](wrong-rate-hides-in-an-outage.md)
-- [A wrong sign that begins late can escape the quarantine (open without a reported loss, and for slow sites)](wrong-sign-is-missed.md)
+- [A wrong sign that begins late can escape the quarantine (open without a reported loss)](wrong-sign-is-missed.md)
 - [A restart in a run's first rounds could be told that the run was new](young-run-looks-new.md)
 - [Weight decay inside ZeRO was reported by AdamW's rule](zero-hides-its-decay.md)
 - [After one NaN, a ZeRO site never contributed again](zero-optimizer-stays-nan.md)

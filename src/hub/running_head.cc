@@ -65,7 +65,7 @@ class RunningHead final : private HubView, public StripeHost {
     life_.OnProgress({.votes = head_->agreement().may_vote()});
     Take(links_->crew().TakeTurn().value());
     assignment().peers.NoteDrain(assignment().stint, drain_mark_.drained());
-    if (drain_mark_.drained()) Control([this] { head_->Drain(true); });
+    if (drain_mark_.drained()) Control([this] { head_->Drain(true, /*is_inherited=*/true); });
     Run();
     return {};
   }

@@ -77,6 +77,7 @@ def test_a_spares_copies_give_the_model_that_the_lost_disks_had(make, tmp_path):
         np.testing.assert_equal(saved, live)
 
     spare = cluster.disk(2)
+    assert objects("verify", spare / "copy-0", spare / "copy-1")[0]["version"] > 0
     saves(spare)
     saves(old_head, spare)
     saves(cluster.disk(0), spare / "copy-1")

@@ -9,8 +9,10 @@ import time
 
 import numpy as np
 import pytest
-from command import objects, output
+from backups import digest_of_export
+from command import eventually, objects, output
 from headwater import ArraySite
+from hubs import SharingHubs
 from local_run import PATIENCE_S, LocalRun, step_until
 
 LOSSLESS = "wan_bits = 32\nlan_bits = 32\nbeat = 0.1"
@@ -98,6 +100,32 @@ def test_a_drain_closes_a_restored_version_and_a_repeated_restore_keeps_its_undo
         output("drain", run.folder)
         assert run.exported()["w"] == pytest.approx(closed, rel=1e-5)
         assert undo in output("restore", run.folder, mean)
+
+
+def test_a_drain_closes_no_version_twice(tmp_path):
+    with lossless_run(tmp_path / "run", ["north"], "outer_rate = 0.7\nouter_momentum = 0.9") as run:
+        with run.join(ArraySite, {"w": (weights := np.zeros(8, np.float32))}) as site:
+            weights += 1
+            site.step(1)
+        output("drain", run.folder)
+        closed, closing = run.exported()["w"], objects("status", run.folder)[0]["version"]
+        output("pin", run.folder, closing - 1)
+        for version in closing - 1, closing:
+            output("restore", run.folder, version)
+        output("drain", run.folder)
+        assert run.exported()["w"].tolist() == closed.tolist()
+
+
+def test_the_crash_of_a_drained_hub_closes_no_restored_version(tmp_path):
+    with SharingHubs(tmp_path, "beat = 0.3", regions=["north"]) as hubs:
+        hubs.begin("north")
+        [mean] = re.findall(r"Version (\d+) is the running mean", output("drain", hubs.folder))
+        output("restore", hubs.folder, mean)
+        restored = digest_of_export(hubs.folder)
+        hubs.kill("north")
+        hubs.serve("north")
+        eventually(lambda: hubs.status("north").get("version"))
+        assert digest_of_export(hubs.folder) == restored
 
 
 class Decayer:

@@ -112,7 +112,9 @@ Status Export(const Model& model, ExportOptions options, const Arguments& argume
 Status RunVerify(const Arguments& arguments) {
   const auto dtype = WeightTypeNamed(arguments.dtype);
   HW_TRY(dtype);
-  const auto stores = InspectHub(arguments.disks, /*with_copies=*/!arguments.out.empty());
+  const auto stores =
+      InspectHub(arguments.disks,
+                 arguments.out.empty() ? TakenCopies::kNamed : TakenCopies::kNamedAndOfSpares);
   if (!stores.ok() && arguments.json) {
     fmt::print("{}\n", OneLine(AsJson({}, {}, {.problems = {stores.error().message}})));
   }

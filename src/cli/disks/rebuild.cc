@@ -222,22 +222,22 @@ Rebuilt Rebuild(const std::vector<const StoppedDisk*>& disks, bool with_model) {
 }
 
 Result<std::vector<FoundStore>> InspectHub(const std::vector<std::string>& folders,
-                                           bool with_copies) {
+                                           TakenCopies taken) {
   std::vector<FoundStore> stores;
   Copies copies;
   for (const std::string& folder : folders) {
     if (const std::optional<StripeId> stripe = StripeOfCopy(folder);
         stripe && !Exists(Path(folder) / kAcceptorFile)) {
-      if (!with_copies) {
-        return Error{
-            ErrorCode::kInvalid,
-            folder + " is a copy of a stripe, which only `headwater verify --export` reads"};
+      if (taken == TakenCopies::kNone) {
+        return Error{ErrorCode::kInvalid,
+                     folder + " is a copy of a stripe, which only `headwater verify` reads"};
       }
       copies.emplace(*stripe, folder);
       continue;
     }
     auto found = InspectMachine(folder);
-    for (StripeId stripe = 0; with_copies && found.ok() && found->empty() && stripe < kMaxStripes;
+    for (StripeId stripe = 0; taken == TakenCopies::kNamedAndOfSpares && found.ok() &&
+                              found->empty() && stripe < kMaxStripes;
          ++stripe) {
       if (Exists(CopyIn(folder, stripe))) copies.emplace(stripe, CopyIn(folder, stripe));
     }

@@ -13,10 +13,13 @@
 
 namespace headwater {
 
+// The copies of stripes that count as stores.
+enum class TakenCopies { kNone, kNamed, kNamedAndOfSpares };
+
 // The stores on one hub's machines; at least one. With several folders, one that holds nothing is a
-// spare's or a wiped one. `with_copies` also takes the copies that are named, and a spare's.
+// spare's or a wiped one.
 Result<std::vector<FoundStore>> InspectHub(const std::vector<std::string>& folders,
-                                           bool with_copies = false);
+                                           TakenCopies taken = TakenCopies::kNone);
 
 struct Rebuilt {
   std::vector<StripeId> missing;  // Without all stripes there are no versions.

@@ -208,9 +208,9 @@ bool Contributor::unclosed() const {
          (wants_closed_ && wants_closed_ == context_.ledger.version());
 }
 
-void Contributor::SetIntake(Intake intake) {
-  const bool closes = intake == Intake::kLeavingSites && InheritsMomentum(context_.ledger);
-  wants_closed_ = closes ? context_.ledger.version() : std::nullopt;
+void Contributor::SetIntake(Intake intake, bool closes) {
+  wants_closed_ =
+      closes && InheritsMomentum(context_.ledger) ? context_.ledger.version() : std::nullopt;
   situation_.intake = intake;
   TellRegion();
 }

@@ -118,11 +118,11 @@ bool Head::Settle() {
   return true;
 }
 
-void Head::Drain(bool drained) {
+void Head::Drain(bool drained, bool is_inherited) {
   const Intake intake = drained ? Intake::kLeavingSites : Intake::kAll;
   if (departure_.begun()) return;
   if (intake != contributor_->intake()) context_.log.info(drained ? "draining" : "resuming");
-  contributor_->SetIntake(intake);
+  contributor_->SetIntake(intake, /*closes=*/drained && !is_inherited);
   awake_ = true;
 }
 

@@ -82,7 +82,8 @@ class Head : private AgreementHost {
   bool Settle();
 
   // Stops calling sites for updates, or begins again. at_rest() tells when all have their verdicts.
-  void Drain(bool drained);
+  // A drain that `is_inherited` from an earlier process leaves a restore as it is.
+  void Drain(bool drained, bool is_inherited = false);
   [[nodiscard]] Intake intake() const { return contributor_->intake(); }
   [[nodiscard]] bool at_rest() const { return contributor_->at_rest(); }
   [[nodiscard]] bool unclosed() const { return contributor_->unclosed(); }

@@ -43,8 +43,12 @@ bool AwaitsClosing(const Ledger& ledger) {
   return !newest.rule().closing() && !newest.has_restore();
 }
 
+// A closing that keeps the momentum is one more ordinary step, which the version may have had.
 bool InheritsMomentum(const Ledger& ledger) {
-  return ledger.version() == ledger.tip().restored_at && Newest(ledger).rule().momentum() > 0;
+  if (ledger.version() != ledger.tip().restored_at) return false;
+  const proto::Manifest newest = Newest(ledger);
+  return newest.rule().momentum() > 0 &&
+         ClosingRule(newest.rule(), {}, newest.drift()).momentum() == 0;
 }
 
 proto::OuterRule ClosingRuleAfter(const Ledger& ledger) {
