@@ -53,6 +53,11 @@ void LedgerState::Take(const proto::Manifest& manifest, const Digest& digest) {
   positions.Follow(manifest);
   TakeWork(*this, manifest);
   quarantines.Take(manifest);
+  if (manifest.has_drained()) {
+    drains.set_regions(manifest.drained());
+    drains.set_changed_at(manifest.index());
+    drains.set_time_s(manifest.time_s());
+  }
   if (manifest.has_restore()) restores.push_back(manifest.version());
   TakeAttested(manifest, attested);
   if (manifest.has_model()) {

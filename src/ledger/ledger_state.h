@@ -44,6 +44,7 @@ struct LedgerState {
   std::vector<std::uint64_t> restores;
   std::map<RegionId, Books> books;
   Quarantines quarantines;
+  proto::Drains drains;
   data::Positions positions;
 
   std::vector<Chapter> chapters;  // The last may still grow.
@@ -63,7 +64,7 @@ struct LedgerState {
   }
   [[nodiscard]] LedgerIndex IndexOf(VersionNumber version) const;
 
-  friend HW_FIELDS(LedgerState, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s);
+  friend HW_FIELDS(LedgerState, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t);
 };
 
 void TakeAttested(const proto::Manifest& manifest, LedgerState::Attested& attested);
