@@ -26,6 +26,8 @@ constexpr Duration kGrace = 300ms;
 constexpr Duration kSurveyTime = 1s;
 // How long to wait for a hub that may have a version, which perhaps none has.
 constexpr Duration kForHolder = 3s;
+// For one that is needed because the nearest has failed. A dial takes several round trips.
+constexpr Duration kForFarHub = 2s;
 constexpr Duration kAskAgain = 200ms;
 
 const proto::HubSummary& OwnSummary(const proto::Picture& picture) {
@@ -49,6 +51,19 @@ bool Holds(std::uint64_t version, const proto::Picture& picture) {
   const proto::Holdings& held = picture.holdings();
   return std::ranges::count(held.lacking(), version) == 0 &&
          (version >= held.first_recent() || std::ranges::count(held.kept(), version) > 0);
+}
+
+// The voters, the regions and the health in a picture come from its own hub's ledger and file.
+std::optional<RegionId> BetterInformed(const proto::Picture& picture) {
+  const auto rank = [](const proto::HubSummary& hub, std::uint64_t lag = 0) {
+    return std::tuple(hub.has_leader(), hub.ledger_size() > 0 ? hub.listed_regions() : 0,
+                      hub.ledger_size() + lag);
+  };
+  const auto best = std::ranges::max_element(
+      picture.regions(), {}, [&](const auto& region) { return rank(region.hub()); });
+  if (rank(best->hub()) <= rank(OwnSummary(picture), HearsLeader(picture) ? kUsualLag : 0))
+    return std::nullopt;
+  return static_cast<RegionId>(best - picture.regions().begin());
 }
 
 bool OmitsSites(const proto::HubSummary& hub) {
@@ -81,7 +96,23 @@ std::optional<proto::Picture> HubFinder::Look(proto::Look::Sites sites, bool onc
   if (source_ == nullptr) return std::nullopt;
   proto::Picture picture = source_->picture.value();
   FillGaps(picture);
+  const std::optional<RegionId> better = BetterInformed(picture);
+  if (Line* line = better ? SurveyAt(*better) : nullptr) {
+    source_ = line;
+    picture = line->picture.value();
+    FillGaps(picture);
+  }
   return picture;
+}
+
+HubFinder::Line* HubFinder::SurveyAt(RegionId region) {
+  Probe([&](RegionId id) { return id == region; }, [&] { return Answered(region) != nullptr; },
+        kForFarHub);
+  Line* line = Answered(region);
+  if (line == nullptr || line->picture.value().surveyed()) return line;
+  if (!line->busy) Ask(*line, /*cluster=*/true);
+  RunUntil([&] { return !line->busy; }, kForFarHub);
+  return line->picture ? line : nullptr;
 }
 
 HubFinder::Line* HubFinder::Survey() {
@@ -136,7 +167,8 @@ void HubFinder::FillGaps(proto::Picture& picture) {
   }
 }
 
-std::optional<HubFinder::Hub> HubFinder::FindServing(const Need& need) {
+std::optional<HubFinder::Hub> HubFinder::FindServing(const Need& need,
+                                                     const std::set<std::string>& tried) {
   needs_values_ = need.values;
   const auto having = [this](auto... tests) {
     return [this, tests...] {
@@ -159,11 +191,12 @@ std::optional<HubFinder::Hub> HubFinder::FindServing(const Need& need) {
   };
   const auto all = [](RegionId) { return true; };
   Persist([&] {
-    Probe(all, any, timeout_);
-    if (any() != nullptr) Probe(all, led, kGrace);
+    for (Line& line : lines_) line.asked = tried.contains(line.address);
+    if (tried.empty()) Probe(all, any, timeout_);
+    if (any() != nullptr || !tried.empty()) Probe(all, led, tried.empty() ? kGrace : kForFarHub);
     if (led() != nullptr) Probe(all, current, timeout_);
     if (current() != nullptr) Probe(all, best, std::min(timeout_, kForHolder));
-    return serving() != nullptr || rebuilt() != nullptr;
+    return serving() != nullptr || rebuilt() != nullptr || !tried.empty();
   });
   for (const Line* line : {best(), current(), led(), serving(), rebuilt()}) {
     if (line != nullptr) return Hub{line->region, line->address, *line->tls, led() != nullptr};
@@ -338,15 +371,6 @@ HubFinder::Line* HubFinder::Answered(RegionId region) {
   return head != nullptr ? head : First(answered);
 }
 
-Result<HubFinder::Hub> FindServingHub(const ClusterFolder& cluster, const std::string& region,
-                                      Duration timeout, const HubFinder::Need& need) {
-  const auto regions = cluster.Select(region);
-  HW_TRY(regions);
-  HubFinder finder(cluster, *regions, timeout);
-  if (std::optional<HubFinder::Hub> hub = finder.FindServing(need)) return *std::move(hub);
-  return finder.Failure(cluster, "no hub can answer; check `headwater status`");
-}
-
 Status CheckListsAllMachines(const ClusterFolder& cluster, Duration timeout,
                              const std::optional<TlsContext>& authority) {
   const auto regions = cluster.Select("");
@@ -368,21 +392,6 @@ Status CheckListsAllMachines(const ClusterFolder& cluster, Duration timeout,
                              (cluster.dir / kClusterFile).string(), Printable(region.name()))};
   }
   return {};
-}
-
-Status ConfirmLedger(const HubFinder::Hub& found, HubChannel& hub, Duration timeout) {
-  std::string cause = "it hears no leader";
-  if (found.led) {
-    const auto confirmed = AskAcknowledged(hub, timeout);
-    if (confirmed.ok()) return {};
-    cause = confirmed.error().message;
-  }
-  return Error{ErrorCode::kUnavailable,
-               fmt::format("the hub at {} may be behind the run: {}", found.address, cause)};
-}
-
-void WarnIfUnconfirmed(const Status& confirmed) {
-  if (!confirmed.ok()) fmt::print(stderr, "warning: {}\n", Printable(confirmed.error().message));
 }
 
 Result<proto::Answer::Acknowledged> AskAcknowledged(HubChannel& hub, Duration timeout) {

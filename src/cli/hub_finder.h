@@ -4,6 +4,7 @@
 #include <functional>
 #include <list>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/ids.h"
@@ -35,12 +36,13 @@ class HubFinder {
   HubFinder(const ClusterFolder& cluster, const std::vector<RegionId>& regions, Duration timeout,
             const std::optional<TlsContext>& holder = {});
 
-  // The picture of the first hub to answer, with its gaps filled by hubs that can be dialed.
+  // The picture of a hub that no other is known to be ahead of, with its gaps filled by hubs that
+  // can be dialed.
   // Nothing if none answers. With `once`, it doesn't ask again those that turn it away.
   std::optional<proto::Picture> Look(proto::Look::Sites sites, bool once);
   // A hub that has recovered and takes the command. If possible, it hears a leader, is not behind,
-  // and has the version.
-  std::optional<Hub> FindServing(const Need& need);
+  // and has the version. Once some addresses are `tried`, it looks only briefly for another.
+  std::optional<Hub> FindServing(const Need& need, const std::set<std::string>& tried = {});
   // A hub that gives its model, which has reached that version. It waits for about a second.
   std::optional<Hub> FindHolding(std::uint64_t version);
   // Why no hub was found.
@@ -84,6 +86,7 @@ class HubFinder {
   Line* Answered(RegionId region);
   Line* Survey();
   void FillGaps(proto::Picture& picture);
+  Line* SurveyAt(RegionId region);
 
   asio::io_context io_;
   Duration timeout_;
@@ -93,20 +96,11 @@ class HubFinder {
   Line* source_ = nullptr;  // Of the last picture.
 };
 
-// In that region, or if `region` is empty, in any.
-Result<HubFinder::Hub> FindServingHub(const ClusterFolder& cluster, const std::string& region,
-                                      Duration timeout, const HubFinder::Need& need = {});
-
 // Fails if the hubs know of a region or a machine that the folder's cluster file lacks, which a
 // command to every machine would miss. No revocation voids the `authority`, so with that it waits
 // for an answer.
 Status CheckListsAllMachines(const ClusterFolder& cluster, Duration timeout,
                              const std::optional<TlsContext>& authority = {});
-
-// Fails unless a majority confirms that this hub's ledger is current.
-Status ConfirmLedger(const HubFinder::Hub& found, HubChannel& hub, Duration timeout);
-// For an answer that is given all the same.
-void WarnIfUnconfirmed(const Status& confirmed);
 
 // As HubView::Acknowledged. `timeout` is the channel's.
 Result<proto::Answer::Acknowledged> AskAcknowledged(HubChannel& hub, Duration timeout);

@@ -16,21 +16,9 @@ constexpr auto kLongestQuiet = std::chrono::seconds(3);
 
 }  // namespace
 
-Status ReadAtAnyHub(const ClusterFolder& cluster, const ReaderArguments& arguments, bool follow,
-                    const std::function<Status(const HubFinder::Hub&, HubChannel&)>& read) {
-  std::uint64_t origin = 0;
-  const auto attempt = [&]() -> Status {
-    const auto found = FindServingHub(cluster, arguments.region, FromSeconds(arguments.timeout_s));
-    HW_TRY(found);
-    const auto address = AddressBook::Parse(found->address);
-    HW_TRY(address);
-    HubChannel hub(found->tls, *address, FromSeconds(arguments.timeout_s), origin);
-    Status status = read(*found, hub);
-    origin = hub.origin();
-    return status;
-  };
+Status ReadOrFollow(bool follow, const std::function<Status()>& read) {
   for (std::string said;; std::this_thread::sleep_for(4 * kPollPeriod)) {
-    Status status = attempt();
+    Status status = read();
     if (status.ok() || !follow || status.error().code != ErrorCode::kUnavailable) return status;
     if (std::exchange(said, status.error().message) != status.error().message) {
       fmt::print(stderr, "trying again: {}\n", said);
@@ -38,22 +26,22 @@ Status ReadAtAnyHub(const ClusterFolder& cluster, const ReaderArguments& argumen
   }
 }
 
-Status WalkLedger(HubChannel& hub, std::uint64_t& next, std::uint64_t last_index,
-                  const std::function<Status()>& confirm,
+Status WalkLedger(AnyHub& hubs, std::uint64_t& next, std::uint64_t last_index,
                   const std::function<Status(proto::Answer::Entries)>& take) {
   for (Instant heard_at = Clock::now(); next <= last_index;) {
+    const bool is_quiet = Clock::now() >= heard_at + kLongestQuiet;
+    if (is_quiet) hubs.Doubt();
     proto::Question question;
     question.mutable_entries()->set_first_index(next);
     question.mutable_entries()->set_most(std::min(last_index - next + 1, kEntriesAtOnce));
-    auto answer = hub.Ask(question, proto::Answer::kEntries);
+    auto answer = hubs.Ask(is_quiet ? AnyHub::Proof::kMajority : AnyHub::Proof::kNone, question,
+                           proto::Answer::kEntries);
     HW_TRY(answer);
     const int count = answer->entries().manifests_size();
     next += count;
     HW_TRY(take(std::move(*answer->mutable_entries())));
     if (count == 0) std::this_thread::sleep_for(kPollPeriod);
-    if (count == 0 && Clock::now() < heard_at + kLongestQuiet) continue;
-    if (count == 0) HW_TRY(confirm());
-    heard_at = Clock::now();
+    if (count > 0 || is_quiet) heard_at = Clock::now();
   }
   return {};
 }

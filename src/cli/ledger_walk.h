@@ -3,21 +3,20 @@
 
 #include <functional>
 
-#include "cli/commands/commands.h"
-#include "cli/hub_finder.h"
+#include "cli/any_hub.h"
 
 namespace headwater {
 
-inline constexpr const char* kMalformedManifest = "a malformed manifest";
-
-// Calls `read` with a hub. With `follow`, it finds another whenever that one is lost.
-Status ReadAtAnyHub(const ClusterFolder& cluster, const ReaderArguments& arguments, bool follow,
-                    const std::function<Status(const HubFinder::Hub&, HubChannel&)>& read);
+// Calls `read`. With `follow`, it does so again for as long as no hub can answer.
+Status ReadOrFollow(bool follow, const std::function<Status()>& read);
 
 // Passes on the entries from `next` to `last_index`, and moves `next` past them. While it waits for
-// entries, it passes empty batches, and now and then has `confirm` show that the hub isn't cut off.
-Status WalkLedger(HubChannel& hub, std::uint64_t& next, std::uint64_t last_index,
-                  const std::function<Status()>& confirm,
+// entries, it passes empty batches, and leaves a hub that is cut off.
+Status WalkLedger(AnyHub& hubs, std::uint64_t& next, std::uint64_t last_index,
                   const std::function<Status(proto::Answer::Entries)>& take);
+
+inline Error MalformedManifest() {
+  return {ErrorCode::kCorrupt, "a hub sent a malformed manifest"};
+}
 
 }  // namespace headwater

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/try.h"
-#include "cli/hub_finder.h"
+#include "cli/any_hub.h"
 
 namespace headwater {
 namespace {
@@ -43,21 +43,24 @@ Result<std::optional<std::uint64_t>> AskSettled(HubChannel& hub, Duration timeou
 Result<std::uint64_t> NewestAcknowledged(const ClusterFolder& cluster,
                                          const SourceArguments& arguments) {
   const Duration timeout = FromSeconds(arguments.timeout_s);
-  const auto newest = Persist(timeout, [&]() -> Result<std::optional<std::uint64_t>> {
-    const auto found = FindServingHub(cluster, arguments.region, timeout);
-    // That search has had its own time.
-    if (!found.ok()) return Error{ErrorCode::kNotFound, found.error().message};
-    const auto address = AddressBook::Parse(found->address);
-    HW_TRY(address);
-    HubChannel hub(found->tls, *address, timeout);
-    auto answer = AskSettled(hub, timeout);
-    if (answer.ok() || answer.error().code != ErrorCode::kUnavailable) return answer;
+  std::optional<std::uint64_t> newest;
+  bool was_asked = false;
+  // Each answer is its own proof.
+  const Status asked = AnyHub(cluster, arguments.region, timeout)
+                           .With(AnyHub::Proof::kNone, [&](HubChannel& hub) -> Status {
+                             was_asked = true;
+                             const auto answer = AskSettled(hub, timeout);
+                             HW_TRY(answer);
+                             newest = *answer;
+                             return {};
+                           });
+  if (!asked.ok() && was_asked && asked.error().code == ErrorCode::kUnavailable) {
     return Error{ErrorCode::kUnavailable,
                  fmt::format("can't tell which version is the newest: {}. {}",
-                             answer.error().message, kOrOld)};
-  });
-  HW_TRY(newest);
-  if (*newest) return **newest;
+                             asked.error().message, kOrOld)};
+  }
+  HW_TRY(asked);
+  if (newest) return *newest;
   return Error{ErrorCode::kNotFound,
                "the run has no version 0 yet; the first site to join gives it"};
 }
@@ -66,12 +69,10 @@ Result<Source> FindAmong(const ClusterFolder& cluster, const SourceArguments& ar
   const Duration timeout = FromSeconds(arguments.timeout_s);
   // An older version is the same at every hub that has it.
   if (arguments.allow_old || arguments.version) {
-    const auto hub = Persist(timeout, [&] {
-      return FindServingHub(cluster, arguments.region, timeout,
-                            {arguments.version, /*values=*/true, arguments.allow_old});
-    });
-    HW_TRY(hub);
-    return Source{.region = hub->region, .allow_old = arguments.allow_old};
+    AnyHub hubs(cluster, arguments.region, timeout,
+                {arguments.version, /*values=*/true, arguments.allow_old});
+    HW_TRY(hubs.With(AnyHub::Proof::kNone, [](HubChannel& /*hub*/) { return Status(); }));
+    return Source{.region = hubs.region(), .allow_old = arguments.allow_old};
   }
   const auto regions = cluster.Select(arguments.region);
   HW_TRY(regions);

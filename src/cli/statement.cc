@@ -78,7 +78,8 @@ void Statement::Take(const proto::Manifest& manifest) {
   }
   quarantines_.Take(manifest);
   for (const proto::Grant& grant : manifest.grants()) {
-    if (counts && grant.incarnation() > 1) ++regions_[grant.region()].hub_restarts;
+    if (counts && grant.incarnation() > 1 && grant.nonce() != 0)
+      ++regions_[grant.region()].hub_restarts;
   }
 }
 

@@ -510,7 +510,8 @@ class RunningHead final : private HubView, public StripeHost {
   Result<proto::Answer::Electorate> Electorate(
       const std::optional<proto::VoterWish>& wish) override {
     return Ask([this, wish]() -> Result<proto::Answer::Electorate> {
-      if (!head_->serving() || (wish && !head_->agreement().leader())) return NotReady();
+      if (wish ? !head_->serving() || !head_->agreement().leader() : !recovered())
+        return NotReady();
       if (wish) HW_TRY(head_->voter_desk().Ask(*wish));
       proto::Answer::Electorate answer;
       answer.mutable_voters()->set_changes(head_->voter_desk().voters().changes);

@@ -82,8 +82,9 @@ void AddUp(const Picture& picture, Diagnosis& found) {
     found.replicas += region.replica() ? 1 : 0;
     if (!region.has_hub()) continue;
     const HubSummary& hub = region.hub();
-    if (leader == picture.regions().end() || SpeakAlike(hub, leader->hub()))
-      found.voting += hub.voting() ? 1 : 0;
+    // One that is cut off from the leader has only the right to vote.
+    if (leader == picture.regions().end() || (hub.has_leader() && SpeakAlike(hub, leader->hub())))
+      found.voting += region.replica() && hub.voting() ? 1 : 0;
     found.working_sites += WorkingSites(hub.site_counts());
     found.trained_tokens_s += hub.trained_tokens_s();
     if (hub.has_chosen_version()) {
@@ -152,6 +153,20 @@ void ExplainNoMajority(const Picture& picture, Diagnosis& found) {
                         silent, NameOf(picture, picture.self())));
 }
 
+// Only a hub knows whether the run begins from given weights or a backup. See Head::waiting_for.
+void ExplainNoVersion(const Picture& picture, Diagnosis& found) {
+  constexpr std::string_view kMustBe = "it must be ";
+  for (const Region& region : picture.regions()) {
+    const std::string& reason = region.hub().waiting_for();
+    if (const std::size_t at = reason.find(kMustBe); at != std::string::npos) {
+      return Conclude(found, "starting", "The run has no version 0 yet.",
+                      fmt::format("Version 0 must be {}.", reason.substr(at + kMustBe.size())));
+    }
+  }
+  Conclude(found, "starting", "The run has no version 0 yet.",
+           "Start a site: the first to join gives its weights.");
+}
+
 void ExplainState(const Picture& picture, Diagnosis& found) {
   const HubSummary& own = picture.regions(static_cast<int>(picture.self())).hub();
   if (!picture.surveyed() && !found.leader) {
@@ -169,10 +184,7 @@ void ExplainState(const Picture& picture, Diagnosis& found) {
   if (!found.leader || found.replicas - abstaining <= found.replicas / 2) {
     return ExplainNoMajority(picture, found);
   }
-  if (!found.version) {
-    return Conclude(found, "starting", "The run has no version 0 yet.",
-                    "Start a site: the first to join gives its weights.");
-  }
+  if (!found.version) return ExplainNoVersion(picture, found);
   const auto takes_updates = [](const Region& region) {
     return region.hub().recovered() && !region.hub().drained();
   };

@@ -8,6 +8,7 @@ import urllib.request
 import headwater
 import numpy as np
 import pytest
+from backups import STORED
 from command import BIN, REGIONS, call, eventually, objects, output, refusal
 from hubs import Hubs
 
@@ -151,3 +152,11 @@ def test_a_restart_does_not_make_the_newest_version_young(tmp_path):
         hubs.kill("north")
         hubs.serve("north")
         assert eventually(age_s) > 4
+
+
+def test_status_names_the_backup_that_no_hub_has(tmp_path):
+    with Hubs(tmp_path, options=("--from-backup", STORED), regions=["north"]) as hubs:
+        hubs.serve_all()
+        eventually(lambda: "first-backup" in hubs.status("north").get("waiting_for", ""))
+        eventually(lambda: hubs.status("north").get("leader"))
+        assert "first-backup" in output("status", hubs.folder)

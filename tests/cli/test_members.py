@@ -4,7 +4,7 @@ import time
 from collections import Counter
 
 from command import REGIONS, eventually, objects, output, refusal
-from hubs import Hubs
+from hubs import Hubs, SharingHubs
 from known_bug import known_bug
 
 
@@ -81,3 +81,17 @@ def test_the_books_have_the_lost_tokens_of_a_site_that_ended_with_its_hub(tmp_pa
         books = {line["site"]: line for line in objects("members", hubs.folder)}
         with known_bug("only a site can tell a new hub what the old one lost"):
             assert books["ends"]["refused_tokens"] > 0
+
+
+def test_a_removal_is_no_restart(tmp_path):
+    regions = ["north", "south"]
+    with SharingHubs(tmp_path, "beat = 0.2", regions=regions, non_voters=["south"]) as hubs:
+        hubs.begin("south")
+        output("remove-region", hubs.folder, "--region=south")
+        assert hubs.processes["south"].wait(120) == 0
+        eventually(
+            lambda: (
+                sum(len(each["grants"]) for each in objects("ledger", hubs.folder, "--from=1")) == 3
+            )
+        )
+        assert "restarted" not in output("members", hubs.folder)

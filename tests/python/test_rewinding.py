@@ -55,3 +55,22 @@ def test_steps_that_a_site_made_alone_before_a_rewind_dont_put_it_ahead():
         known = step // 10 * 10
         judged = 400 + known if known else 0  # Dropped steps get no fate of their own.
         assert clock.read(Reading(200 + known, 400 + step, judged, rewinds=1)) == 200 + step
+
+
+def test_a_late_undo_of_a_rewind_takes_that_versions_steps(tmp_path):
+    with LocalRun(tmp_path, f"{LocalRun.QUICK}\ncheckpoint_every = 100", regions=["north"]) as run:
+        weights = np.zeros(512, np.float32)
+        site = run.join(ArraySite, {"w": weights})
+        step = lambda: np.add(weights, 1e-3, out=weights), lambda: site.step(10)
+        step_until(lambda: site.version.number >= 3, *step)
+        output("pin", run.folder, 3)
+        step_until(lambda: site.version.number >= 6, *step)
+        step_until(lambda: all(receipt.verdict != "pending" for receipt in site.receipts))
+        beyond = site.progress.steps + 100
+        said = output("restore", run.folder, 3, "--rewind")
+        step_until(lambda: site.progress.rewinds == 1)
+        step_until(lambda: site.progress.steps > beyond, *step)
+        output("restore", run.folder, said.split("restore version ")[1].split(".")[0])
+        [hub] = objects("status", run.folder)
+        step_until(lambda: site.version.number > hub["version"] + 1, *step)
+        assert site.progress.rewinds == 2

@@ -5,10 +5,10 @@
 #include <algorithm>
 
 #include "base/try.h"
+#include "cli/any_hub.h"
 #include "cli/cluster_folder.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/credentials.h"
-#include "cli/hub_finder.h"
 #include "cli/region_text.h"
 #include "config/config_edit.h"
 #include "region/applicant.h"
@@ -16,7 +16,7 @@
 namespace headwater {
 namespace {
 
-constexpr Duration kAskHubsFor = std::chrono::seconds(5);
+constexpr Duration kAskHubsFor = std::chrono::seconds(10);
 
 struct Arguments {
   std::string dir;
@@ -180,8 +180,15 @@ Status CheckHasNoVote(const ClusterFolder& cluster, RegionId id) {
   HW_TRY(all);
   const std::optional<proto::Picture> picture =
       HubFinder(cluster, *all, kAskHubsFor).Look(proto::Look::TROUBLED_SITES, /*once=*/true);
-  const bool known = picture && std::cmp_less(id.value(), picture->regions_size());
-  if (!(known ? picture->regions(static_cast<int>(id)).replica() : region.replica)) return {};
+  const auto has_ledger = [](const auto& each) { return each.hub().ledger_size() > 0; };
+  const bool known = picture && std::ranges::any_of(picture->regions(), has_ledger);
+  const Result<Voters> voters =
+      known ? AnyHub(cluster, "", kAskHubsFor).AskVoters() : cluster.config.voters();
+  if (!voters.ok()) {
+    return Error{voters.error().code, fmt::format("can't tell whether region {:?} votes: {}",
+                                                  region.name, voters.error().message)};
+  }
+  if (!voters->has(id)) return {};
   return Error{
       ErrorCode::kRefused,
       fmt::format("region {:?} votes{}; run `headwater demote` for it first", region.name,

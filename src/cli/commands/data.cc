@@ -1,19 +1,17 @@
 // `headwater data` and `headwater data skip`.
 #include <charconv>
 #include <list>
-#include <thread>
 
 #include "base/try.h"
+#include "cli/any_hub.h"
 #include "cli/commands/commands.h"
 #include "cli/data_report.h"
-#include "cli/hub_finder.h"
 #include "cli/output.h"
 #include "data/order.h"
 
 namespace headwater {
 namespace {
 
-constexpr Duration kPoll = std::chrono::milliseconds(100);
 // So many fit in a question, whatever their numbers.
 constexpr std::size_t kRangesAtOnce = 200;
 constexpr std::size_t kQuestionsAtOnce = 32;
@@ -30,37 +28,19 @@ struct Arguments : ReaderArguments {
   double wait_s = 60;
 };
 
-// Asks one hub, again and again while that can't answer for the moment.
 class Desk {
  public:
-  static Result<std::unique_ptr<Desk>> Open(const Arguments& arguments) {
-    const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
-    HW_TRY(cluster);
-    const Duration timeout = FromSeconds(arguments.timeout_s);
-    const auto found = FindServingHub(*cluster, arguments.region, timeout);
-    HW_TRY(found);
-    const auto address = AddressBook::Parse(found->address);
-    HW_TRY(address);
-    auto desk = std::make_unique<Desk>(found->tls, *address, timeout);
-    desk->confirmed_ = ConfirmLedger(*found, desk->hub_, timeout);
-    return desk;
-  }
+  Desk(const ClusterFolder& cluster, const Arguments& arguments, AnyHub::Proof proof)
+      : hubs_(cluster, arguments.region, FromSeconds(arguments.timeout_s)), proof_(proof) {}
 
-  Desk(const TlsContext& tls, const AddressBook& address, Duration timeout)
-      : timeout_(timeout), hub_(tls, address, timeout) {}
-
-  // Whether a majority has confirmed that the hub's ledger is current.
-  [[nodiscard]] const Status& confirmed() const { return confirmed_; }
+  void Pause() { hubs_.Pause(); }
 
   Result<proto::DataAnswer> Ask(const proto::DataQuery& query) {
     proto::Question question;
     *question.mutable_data() = query;
-    for (const Instant deadline = Clock::now() + timeout_;; std::this_thread::sleep_for(kPoll)) {
-      const auto answer = hub_.Ask(question, proto::Answer::kData);
-      if (answer.ok()) return answer->data();
-      if (answer.error().code != ErrorCode::kUnavailable || Clock::now() > deadline)
-        return answer.error();
-    }
+    const auto answer = hubs_.Ask(proof_, question, proto::Answer::kData);
+    HW_TRY(answer);
+    return answer->data();
   }
 
   Status ReadRows(std::uint64_t first, std::uint64_t last,
@@ -71,7 +51,8 @@ class Desk {
       query.set_first_version(first);
       const auto answer = Ask(query);
       HW_TRY(answer);
-      if (answer->last_version() < first) return hub_.Broken("an answer for other versions");
+      if (answer->last_version() < first)
+        return Error{ErrorCode::kCorrupt, "a hub sent an answer for other versions"};
       std::ranges::for_each(answer->rows(), take);
       first = answer->last_version() + 1;
     } while (first <= last);
@@ -79,9 +60,8 @@ class Desk {
   }
 
  private:
-  Duration timeout_;
-  HubChannel hub_;
-  Status confirmed_;
+  AnyHub hubs_;
+  AnyHub::Proof proof_;
 };
 
 // By its number or its name. Neither is needed if the run has only one.
@@ -102,12 +82,12 @@ Result<std::uint32_t> FindSet(const data::Positions& positions, const std::strin
 }
 
 Status RunData(const Arguments& arguments) {
-  const auto desk = Desk::Open(arguments);
-  HW_TRY(desk);
-  WarnIfUnconfirmed((*desk)->confirmed());
+  const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
+  HW_TRY(cluster);
+  Desk desk(*cluster, arguments, AnyHub::Proof::kOrWarning);
   proto::DataQuery query;
   if (arguments.last_version) query.set_last_version(*arguments.last_version);
-  const auto answer = (*desk)->Ask(query);
+  const auto answer = desk.Ask(query);
   HW_TRY(answer);
   const data::Positions positions(answer->state());
   std::optional<std::uint32_t> only;
@@ -121,8 +101,8 @@ Status RunData(const Arguments& arguments) {
     report.PrintSets(answer->last_version());
     return {};
   }
-  return (*desk)->ReadRows(*arguments.first_version, answer->last_version(),
-                           [&](const auto& row) { report.PrintRow(row, arguments.lists_samples); });
+  return desk.ReadRows(*arguments.first_version, answer->last_version(),
+                       [&](const auto& row) { report.PrintRow(row, arguments.lists_samples); });
 }
 
 Result<data::Span> SamplesIn(const std::string& word, std::uint64_t size) {
@@ -173,7 +153,7 @@ Status Bar(Desk& desk, std::uint32_t set, const data::Ranges& all, bool by_index
                                "`headwater status`, and run this command again",
                                left)};
     }
-    std::this_thread::sleep_for(kPoll);
+    desk.Pause();
   }
 }
 
@@ -218,10 +198,10 @@ Status RunSkip(const Arguments& arguments) {
   const bool by_index = !arguments.samples.empty();
   if (!by_index && !arguments.first_version)
     return Error{ErrorCode::kInvalid, "say what to skip, with --samples or with --from and --to"};
-  const auto desk = Desk::Open(arguments);
-  HW_TRY(desk);
-  HW_TRY((*desk)->confirmed());
-  const auto answer = (*desk)->Ask({});
+  const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
+  HW_TRY(cluster);
+  Desk desk(*cluster, arguments, AnyHub::Proof::kMajority);
+  const auto answer = desk.Ask({});
   HW_TRY(answer);
   const data::Positions positions(answer->state());
   const Result<std::uint32_t> named = FindSet(positions, arguments.set);
@@ -234,7 +214,7 @@ Status RunSkip(const Arguments& arguments) {
     barred[*named].Add(*span);
   }
   if (arguments.first_version && arguments.last_version) {
-    auto found = PlacesIn(**desk, *arguments.first_version, *arguments.last_version);
+    auto found = PlacesIn(desk, *arguments.first_version, *arguments.last_version);
     HW_TRY(found);
     barred = *std::move(found);
     std::erase_if(barred, [&](const auto& each) {
@@ -243,7 +223,7 @@ Status RunSkip(const Arguments& arguments) {
   }
   if (barred.empty()) return Error{ErrorCode::kNotFound, "those versions have no such samples"};
   for (const auto& [set, ranges] : barred) {
-    HW_TRY(Bar(**desk, set, ranges, by_index, arguments.wait_s));
+    HW_TRY(Bar(desk, set, ranges, by_index, arguments.wait_s));
     fmt::print("Barred {} of the samples of set {}, {}.\n", ranges.count(), set,
                by_index ? "in every pass" : "in the pass that trained them");
   }

@@ -6,17 +6,16 @@
 
 #include "base/convert.h"
 #include "base/try.h"
+#include "cli/any_hub.h"
 #include "cli/commands/commands.h"
-#include "cli/hub_finder.h"
 #include "cli/output.h"
-#include "cli/voter_questions.h"
 
 namespace headwater {
 namespace {
 
 using Entry = proto::History::Entry;
+using Proof = AnyHub::Proof;
 
-constexpr Duration kPoll = std::chrono::milliseconds(50);
 constexpr Duration kFetchPoll = std::chrono::milliseconds(200);
 constexpr double kFirstTryS = 1;
 
@@ -33,63 +32,31 @@ const Entry* Find(const proto::History& history, std::uint64_t version) {
   return found == history.entries().end() ? nullptr : &*found;
 }
 
-// One hub's history.
-class Desk {
- public:
-  static Result<std::unique_ptr<Desk>> Open(const Arguments& arguments,
-                                            const HubFinder::Need& need = {}) {
-    const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
-    HW_TRY(cluster);
-    const Duration timeout = FromSeconds(arguments.timeout_s);
-    const auto found = FindServingHub(*cluster, arguments.region, timeout, need);
-    HW_TRY(found);
-    auto addresses = AddressBook::Parse(cluster->SiteAddresses(found->region));
-    HW_TRY(addresses);
-    return std::make_unique<Desk>(found->tls, *std::move(addresses), arguments);
-  }
+Result<proto::History> List(AnyHub& hubs, Proof proof,
+                            const std::optional<proto::Wish>& wish = std::nullopt) {
+  proto::Question question;
+  question.mutable_history();
+  if (wish) *question.mutable_wish() = *wish;
+  const auto answer = hubs.Ask(proof, question, proto::Answer::kHistory);
+  HW_TRY(answer);
+  return answer->history();
+}
 
-  Desk(const TlsContext& tls, AddressBook addresses, const Arguments& arguments)
-      : timeout_(FromSeconds(arguments.timeout_s)),
-        deadline_(Clock::now() + FromSeconds(arguments.wait_s)),
-        hub_(tls, std::move(addresses), timeout_) {}
-
-  Result<proto::History> List(const std::optional<proto::Wish>& wish = std::nullopt) {
-    proto::Question question;
-    question.mutable_history();
-    if (wish) *question.mutable_wish() = *wish;
-    const auto answer = hub_.Ask(question, proto::Answer::kHistory);
-    HW_TRY(answer);
-    return answer->history();
-  }
-
-  // With every change that was acknowledged before this call. So it fails at once with no majority.
-  Result<proto::History> ListCurrent() {
-    HW_TRY(AskAcknowledged(hub_, timeout_));
-    return Until(std::nullopt, [](const proto::History& /*history*/) { return true; });
-  }
-
-  Result<Voters> ListVoters() { return AskVoters(hub_); }
-
-  // Repeats the wish until the list passes the test.
-  template <typename Test>
-  Result<proto::History> Until(const std::optional<proto::Wish>& wish, const Test& done) {
-    for (;; std::this_thread::sleep_for(kPoll)) {
-      Result<proto::History> history = List(wish);
-      if (history.ok() ? done(*history) : history.error().code != ErrorCode::kUnavailable)
-        return history;
-      if (Clock::now() < deadline_) continue;
-      return Error{ErrorCode::kUnavailable,
-                   fmt::format("it isn't done in time{}, though it may still take effect; see "
-                               "`headwater history` and `headwater status`",
-                               history.ok() ? "" : " (" + history.error().message + ")")};
-    }
-  }
-
- private:
-  Duration timeout_;
-  Instant deadline_;
-  HubChannel hub_;
-};
+// Repeats the wish until the list passes the test.
+Result<proto::History> WishUntil(AnyHub& hubs, const proto::Wish& wish, Instant deadline,
+                                 const std::function<bool(const proto::History&)>& done) {
+  Result<proto::History> history = proto::History();
+  const Status granted = hubs.Await(deadline, [&]() -> Result<bool> {
+    history = List(hubs, Proof::kMajority, wish);
+    HW_TRY(history);
+    return done(*history);
+  });
+  if (granted.ok() || granted.error().code != ErrorCode::kUnavailable) return history;
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("it isn't done in time{}, though it may still take effect; see "
+                           "`headwater history` and `headwater status`",
+                           history.ok() ? "" : " (" + history.error().message + ")")};
+}
 
 proto::Wish WishFor(proto::Wish::Kind kind, std::uint64_t version) {
   proto::Wish wish;
@@ -144,9 +111,10 @@ void PrintText(const proto::History& history) {
 }
 
 Status RunHistory(const Arguments& arguments) {
-  const auto desk = Desk::Open(arguments);
-  HW_TRY(desk);
-  const auto history = (*desk)->List();
+  const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
+  HW_TRY(cluster);
+  AnyHub hubs(*cluster, arguments.region, FromSeconds(arguments.timeout_s));
+  const auto history = List(hubs, Proof::kOrWarning);
   HW_TRY(history);
   if (arguments.json) {
     fmt::print("{}\n", OneLine(AsJson(*history)));
@@ -156,10 +124,9 @@ Status RunHistory(const Arguments& arguments) {
   return {};
 }
 
-bool HoldsPin(const Arguments& at_hub) {
-  const auto desk = Desk::Open(at_hub);
-  if (!desk.ok()) return false;
-  const auto history = (*desk)->List();
+bool HoldsPin(const ClusterFolder& cluster, const Arguments& at_hub) {
+  AnyHub hub(cluster, at_hub.region, FromSeconds(at_hub.timeout_s));
+  const auto history = List(hub, Proof::kNone);
   const Entry* entry = history.ok() ? Find(*history, at_hub.version) : nullptr;
   // Stripes that haven't come that far have yet to say what they lack.
   return entry != nullptr && entry->pinned() && entry->here() &&
@@ -167,21 +134,20 @@ bool HoldsPin(const Arguments& at_hub) {
 }
 
 // The ledger says only that a majority once stored it, and disks may have been replaced since.
-Status AwaitPinOnMajority(const Arguments& arguments, const Voters& voters, Instant deadline) {
-  const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
-  HW_TRY(cluster);
+Status AwaitPinOnMajority(const ClusterFolder& cluster, const Arguments& arguments,
+                          const Voters& voters, Instant deadline) {
   const std::vector<RegionId> replicas = voters.list();
   std::atomic<std::size_t> holders = 0;
   const auto has_majority = [&] { return holders > replicas.size() / 2; };
   std::vector<std::jthread> askers;
   for (const RegionId replica : replicas) {
-    if (replica >= cluster->config.regions.size()) continue;
+    if (replica >= cluster.config.regions.size()) continue;
     Arguments at_hub = arguments;
-    at_hub.region = cluster->config.regions[replica].name;
+    at_hub.region = cluster.config.regions[replica].name;
     askers.emplace_back([&, at_hub]() mutable {
       // The command waits for the last try at a silent replica, so those begin short.
       at_hub.timeout_s = std::min(kFirstTryS, arguments.timeout_s);
-      for (const Instant began = Clock::now(); !HoldsPin(at_hub);) {
+      for (const Instant began = Clock::now(); !HoldsPin(cluster, at_hub);) {
         const double grown_s =
             ToSeconds(std::min(2 * (Clock::now() - began), deadline - Clock::now()));
         at_hub.timeout_s = std::min(std::max(kFirstTryS, grown_s), arguments.timeout_s);
@@ -201,23 +167,24 @@ Status AwaitPinOnMajority(const Arguments& arguments, const Voters& voters, Inst
 
 Status SetPin(const Arguments& arguments, bool pin) {
   const Instant deadline = Clock::now() + FromSeconds(arguments.wait_s);
-  const auto desk =
-      Desk::Open(arguments, pin ? HubFinder::Need{arguments.version} : HubFinder::Need());
-  HW_TRY(desk);
+  const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
+  HW_TRY(cluster);
+  AnyHub hubs(*cluster, arguments.region, FromSeconds(arguments.timeout_s),
+              pin ? HubFinder::Need{arguments.version} : HubFinder::Need());
   const auto done = [&](const proto::History& history) {
     const Entry* entry = Find(history, arguments.version);
     return pin ? entry != nullptr && entry->pinned() && entry->stored()
                : entry == nullptr || !entry->pinned();
   };
-  const auto before = (*desk)->ListCurrent();
+  const auto before = List(hubs, Proof::kMajority);
   HW_TRY(before);
   const proto::Wish wish = WishFor(pin ? proto::Wish::PIN : proto::Wish::UNPIN, arguments.version);
-  const auto after = done(*before) ? before : (*desk)->Until(wish, done);
+  const auto after = done(*before) ? before : WishUntil(hubs, wish, deadline, done);
   HW_TRY(after);
   if (pin) {
-    const Result<Voters> voters = (*desk)->ListVoters();
+    const Result<Voters> voters = hubs.AskVoters();
     HW_TRY(voters);
-    HW_TRY(AwaitPinOnMajority(arguments, *voters, deadline));
+    HW_TRY(AwaitPinOnMajority(*cluster, arguments, *voters, deadline));
   }
   if (done(*before)) {
     return Error{ErrorCode::kInvalid, fmt::format("version {} is {}", arguments.version,
@@ -236,14 +203,16 @@ Status RunPin(const Arguments& arguments) { return SetPin(arguments, true); }
 Status RunUnpin(const Arguments& arguments) { return SetPin(arguments, false); }
 
 Status RunRestore(const Arguments& arguments) {
-  const auto desk = Desk::Open(arguments, {arguments.version});
-  HW_TRY(desk);
-  const auto before = (*desk)->ListCurrent();
+  const Instant deadline = Clock::now() + FromSeconds(arguments.wait_s);
+  const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
+  HW_TRY(cluster);
+  AnyHub hubs(*cluster, arguments.region, FromSeconds(arguments.timeout_s), {arguments.version});
+  const auto before = List(hubs, Proof::kMajority);
   HW_TRY(before);
   proto::Wish wish = WishFor(proto::Wish::RESTORE, arguments.version);
   wish.set_rewind(arguments.rewind);
   wish.set_restored_at(before->progress().restored_at());
-  const auto after = (*desk)->Until(wish, [&](const proto::History& history) {
+  const auto after = WishUntil(hubs, wish, deadline, [&](const proto::History& history) {
     const std::uint64_t made = history.progress().restored_at();
     return made > wish.restored_at() && history.applied() >= made;
   });

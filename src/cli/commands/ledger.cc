@@ -11,7 +11,6 @@
 #include "cli/ledger_walk.h"
 #include "cli/output.h"
 #include "client/reader/entry_json.h"
-#include "client/reader/hub_channel.h"
 #include "client/reader/public_forms.h"
 
 namespace headwater {
@@ -134,26 +133,26 @@ class Printer {
   Printer(const Arguments& arguments, proto::LedgerQuery query)
       : arguments_(arguments), query_(std::move(query)), next_(arguments.first_index) {}
 
-  Status PrintFrom(const HubFinder::Hub& source, HubChannel& hub) {
-    confirm_ = [&] { return ConfirmLedger(source, hub, FromSeconds(arguments_.timeout_s)); };
+  Status PrintFrom(AnyHub& hubs) {
+    using Proof = AnyHub::Proof;
     proto::Question question;
     *question.mutable_find() = query_;
-    auto answer = hub.Ask(question, proto::Answer::kFindings);
-    if (query_.has_version() && !answer.ok()) {
-      HW_TRY(confirm_());
-      answer = hub.Ask(question, proto::Answer::kFindings);
-    }
+    const bool may_be_old = !query_.has_version() && !arguments_.follow;
+    auto answer =
+        hubs.Ask(may_be_old ? Proof::kOrWarning : Proof::kNone, question, proto::Answer::kFindings);
+    if (query_.has_version() && !answer.ok() && answer.error().code == ErrorCode::kNotFound)
+      answer = hubs.Ask(Proof::kMajority, question, proto::Answer::kFindings);
     HW_TRY(answer);
-    if (!source.led && !query_.has_version() && !arguments_.follow) WarnIfUnconfirmed(confirm_());
     const proto::LedgerFindings& found = answer->findings();
     if (query_.has_delta() || query_.has_site()) return PrintFindings(found);
     if (query_.has_version()) {
-      if (found.findings().empty()) return hub.Broken("no entry for the version");
+      if (found.findings().empty())
+        return Error{ErrorCode::kCorrupt, "a hub sent no entry for the version"};
       next_ = found.findings(0).index();
-      return PrintEntries(hub, next_);
+      return PrintEntries(hubs, next_);
     }
     if (next_ == 0) Begin(found.ledger_size());
-    return PrintEntries(hub, arguments_.follow ? UINT64_MAX : found.ledger_size());
+    return PrintEntries(hubs, arguments_.follow ? UINT64_MAX : found.ledger_size());
   }
 
  private:
@@ -189,25 +188,24 @@ class Printer {
                              *arguments_.update)};
   }
 
-  Status PrintEntries(HubChannel& hub, std::uint64_t last_index) {
+  Status PrintEntries(AnyHub& hubs, std::uint64_t last_index) {
     // One batch is printed while the next is fetched.
     std::future<bool> printing;
     const auto printed = [&printing] { return !printing.valid() || printing.get(); };
     Status walked =
-        WalkLedger(hub, next_, last_index, confirm_, [&](proto::Answer::Entries entries) -> Status {
-          if (!printed()) return hub.Broken(kMalformedManifest);
+        WalkLedger(hubs, next_, last_index, [&](proto::Answer::Entries entries) -> Status {
+          if (!printed()) return MalformedManifest();
           printing =
               std::async(std::launch::async, PrintBatch, std::move(entries), arguments_.json);
           return {};
         });
-    if (!printed()) return hub.Broken(kMalformedManifest);
+    if (!printed()) return MalformedManifest();
     return walked;
   }
 
   const Arguments& arguments_;
   proto::LedgerQuery query_;
-  std::function<Status()> confirm_;  // During PrintFrom.
-  std::uint64_t next_;               // Zero until it is known.
+  std::uint64_t next_;  // Zero until it is known.
 };
 
 Status RunLedger(const Arguments& arguments) {
@@ -216,8 +214,8 @@ Status RunLedger(const Arguments& arguments) {
   const auto query = QueryOf(arguments);
   HW_TRY(query);
   Printer printer(arguments, *query);
-  return ReadAtAnyHub(*cluster, arguments, arguments.follow,
-                      std::bind_front(&Printer::PrintFrom, &printer));
+  AnyHub hubs(*cluster, arguments.region, FromSeconds(arguments.timeout_s));
+  return ReadOrFollow(arguments.follow, [&] { return printer.PrintFrom(hubs); });
 }
 
 }  // namespace

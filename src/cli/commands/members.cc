@@ -2,8 +2,8 @@
 #include <google/protobuf/util/time_util.h>
 
 #include "base/try.h"
+#include "cli/any_hub.h"
 #include "cli/commands/commands.h"
-#include "cli/hub_finder.h"
 #include "cli/output.h"
 #include "cli/statement.h"
 #include "cli/status_text.h"
@@ -51,14 +51,10 @@ Status RunMembers(const Arguments& arguments) {
   if (*until <= *since) return Error{ErrorCode::kInvalid, "--until must be later than --since"};
   const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
   HW_TRY(cluster);
-  const auto found = FindServingHub(*cluster, arguments.region, FromSeconds(arguments.timeout_s));
-  HW_TRY(found);
-  const auto address = AddressBook::Parse(found->address);
-  HW_TRY(address);
-  HubChannel hub(found->tls, *address, FromSeconds(arguments.timeout_s));
-  WarnIfUnconfirmed(ConfirmLedger(*found, hub, FromSeconds(arguments.timeout_s)));
   Statement statement(*since, *until);
-  HW_TRY(statement.ReadOn(hub));
+  AnyHub hubs(*cluster, arguments.region, FromSeconds(arguments.timeout_s));
+  HW_TRY(
+      hubs.With(AnyHub::Proof::kOrWarning, [&](HubChannel& hub) { return statement.ReadOn(hub); }));
 
   const std::vector<Json> lines = statement.Lines(cluster->config);
   if (!arguments.json) {

@@ -3,11 +3,9 @@
 
 #include <fmt/format.h>
 
-#include <thread>
-
 #include "base/try.h"
+#include "cli/any_hub.h"
 #include "cli/commands/commands.h"
-#include "cli/hub_finder.h"
 #include "cli/output.h"
 #include "ledger/manifest_bytes.h"
 #include "region/applicant.h"
@@ -16,8 +14,6 @@ namespace headwater {
 namespace {
 
 using proto::Quarantine;
-
-constexpr Duration kPoll = std::chrono::milliseconds(50);
 
 struct Arguments {
   std::string dir;
@@ -40,36 +36,35 @@ Quarantine::State StateIn(const proto::QuarantineList& list, const Quarantine& m
   return Quarantine::NONE;
 }
 
-Result<proto::QuarantineList> Ask(HubChannel& hub, const std::optional<Quarantine>& wish) {
+Result<proto::QuarantineList> Ask(AnyHub& hubs, const std::optional<Quarantine>& wish) {
   proto::Question question;
   proto::QuarantineList& wishes = *question.mutable_quarantines();
   if (wish) *wishes.add_entries() = *wish;
-  const auto answer = hub.Ask(question, proto::Answer::kQuarantines);
+  const auto answer = hubs.Ask(AnyHub::Proof::kMajority, question, proto::Answer::kQuarantines);
   HW_TRY(answer);
   return answer->quarantines();
 }
 
-Result<proto::QuarantineList> AskUntilGranted(HubChannel& hub, const Quarantine& wish,
+Result<proto::QuarantineList> AskUntilGranted(AnyHub& hubs, const Quarantine& wish,
                                               Duration timeout) {
-  for (const Instant deadline = Clock::now() + timeout; Clock::now() < deadline;) {
-    Result<proto::QuarantineList> list = Ask(hub, wish);
-    if (list.ok() ? StateIn(*list, wish) == wish.state()
-                  : list.error().code != ErrorCode::kUnavailable) {
-      return list;
-    }
-    std::this_thread::sleep_for(kPoll);
-  }
+  Result<proto::QuarantineList> list = proto::QuarantineList();
+  const Status granted = hubs.Await(Clock::now() + timeout, [&]() -> Result<bool> {
+    list = Ask(hubs, wish);
+    HW_TRY(list);
+    return StateIn(*list, wish) == wish.state();
+  });
+  if (granted.ok() || granted.error().code != ErrorCode::kUnavailable) return list;
   return Error{ErrorCode::kUnavailable,
                "it isn't done in time, though it may still take effect; see `headwater members` "
                "and `headwater status`"};
 }
 
 // Whether the list is still that of the run's backup, so that no order repeats one of this run.
-bool IsInherited(HubChannel& hub, const proto::QuarantineList& list) {
+bool IsInherited(AnyHub& hubs, const proto::QuarantineList& list) {
   proto::Question question;
   question.mutable_entries()->set_first_index(list.changed_at());
   question.mutable_entries()->set_most(1);
-  const auto answer = hub.Ask(question, proto::Answer::kEntries);
+  const auto answer = hubs.Ask(AnyHub::Proof::kMajority, question, proto::Answer::kEntries);
   return answer.ok() && answer->entries().manifests_size() == 1 &&
          ManifestOf(answer->entries().manifests(0)).has_legacy();
 }
@@ -103,19 +98,14 @@ Status SetState(const Arguments& arguments, Quarantine::State state) {
   HW_TRY(region);
   // Any hub will do, since that of a broken region may not answer.
   const Duration timeout = FromSeconds(arguments.timeout_s);
-  const auto found = FindServingHub(*cluster, "", timeout);
-  HW_TRY(found);
-  auto addresses = AddressBook::Parse(cluster->SiteAddresses(found->region));
-  HW_TRY(addresses);
-  HubChannel hub(found->tls, *std::move(addresses), timeout);
-  HW_TRY(AskAcknowledged(hub, timeout));
+  AnyHub hubs(*cluster, "", timeout);
 
   const Quarantine wish = MakeQuarantine(*region, arguments.site, state);
   const std::string member = NameOfMember(arguments.region, arguments.site);
-  const auto before = Ask(hub, std::nullopt);
+  const auto before = Ask(hubs, std::nullopt);
   HW_TRY(before);
   if (StateIn(*before, wish) == state &&
-      (state == Quarantine::NONE || !IsInherited(hub, *before))) {
+      (state == Quarantine::NONE || !IsInherited(hubs, *before))) {
     return Error{ErrorCode::kInvalid,
                  state == Quarantine::NONE
                      ? fmt::format("the {} has no quarantine of its own; `headwater members` lists "
@@ -123,7 +113,7 @@ Status SetState(const Arguments& arguments, Quarantine::State state) {
                                    member)
                      : fmt::format("the {} is {} already", member, TextOf(state))};
   }
-  const auto after = AskUntilGranted(hub, wish, timeout);
+  const auto after = AskUntilGranted(hubs, wish, timeout);
   HW_TRY(after);
   fmt::print("The {} is {}.\n", member, TextOf(state));
   if (state != Quarantine::ORDERED) PrintWhatRemains(arguments, *after, wish);

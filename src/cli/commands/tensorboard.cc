@@ -28,22 +28,20 @@ class Writer {
           for (EventFile& file : files_) file.Add(point);
         }) {}
 
-  Status WriteFrom(const HubFinder::Hub& source, HubChannel& hub) {
-    const auto confirm = [&] {
-      return ConfirmLedger(source, hub, FromSeconds(arguments_.timeout_s));
-    };
-    const auto take = std::bind_front(&Writer::Take, this, std::ref(hub));
+  Status WriteFrom(AnyHub& hubs) {
+    const auto take = std::bind_front(&Writer::Take, this);
     if (!caught_up_) {
       proto::Question question;
       question.mutable_find();
-      const auto answer = hub.Ask(question, proto::Answer::kFindings);
+      const auto answer =
+          hubs.Ask(arguments_.follow ? AnyHub::Proof::kNone : AnyHub::Proof::kOrWarning, question,
+                   proto::Answer::kFindings);
       HW_TRY(answer);
-      if (!source.led && !arguments_.follow) WarnIfUnconfirmed(confirm());
       HW_TRY(OpenFiles());
-      HW_TRY(WalkLedger(hub, next_, answer->findings().ledger_size(), confirm, take));
+      HW_TRY(WalkLedger(hubs, next_, answer->findings().ledger_size(), take));
       HW_TRY(CatchUp());
     }
-    return arguments_.follow ? WalkLedger(hub, next_, UINT64_MAX, confirm, take) : Status();
+    return arguments_.follow ? WalkLedger(hubs, next_, UINT64_MAX, take) : Status();
   }
 
  private:
@@ -58,10 +56,10 @@ class Writer {
     return {};
   }
 
-  Status Take(HubChannel& hub, const proto::Answer::Entries& entries) {
+  Status Take(const proto::Answer::Entries& entries) {
     proto::Manifest manifest;
     for (const std::string& bytes : entries.manifests()) {
-      if (!manifest.ParseFromString(bytes)) return hub.Broken(kMalformedManifest);
+      if (!manifest.ParseFromString(bytes)) return MalformedManifest();
       curves_.Take(manifest);
     }
     return Flush();
@@ -94,8 +92,8 @@ Status RunTensorBoard(const Arguments& arguments) {
   const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
   HW_TRY(cluster);
   Writer writer(arguments, cluster->config);
-  return ReadAtAnyHub(*cluster, arguments, arguments.follow,
-                      std::bind_front(&Writer::WriteFrom, &writer));
+  AnyHub hubs(*cluster, arguments.region, FromSeconds(arguments.timeout_s));
+  return ReadOrFollow(arguments.follow, [&] { return writer.WriteFrom(hubs); });
 }
 
 }  // namespace

@@ -1,19 +1,15 @@
 // `headwater promote` and `demote`.
 #include <fmt/format.h>
 
-#include <thread>
-
 #include "base/printable.h"
 #include "base/try.h"
+#include "cli/any_hub.h"
 #include "cli/commands/commands.h"
-#include "cli/source_finder.h"
-#include "cli/voter_questions.h"
 #include "config/voter_change.h"
 
 namespace headwater {
 namespace {
 
-constexpr Duration kPoll = std::chrono::milliseconds(100);
 constexpr Duration kExplainAfter = std::chrono::seconds(3);
 
 struct Arguments : ReaderArguments {
@@ -21,25 +17,39 @@ struct Arguments : ReaderArguments {
 };
 
 // Returns the first set after the wish's, which may be another operator's.
-Result<Voters> AwaitChange(VoterQuestions& hubs, const proto::VoterWish& wish, Instant deadline) {
-  std::string told;
-  for (const Instant began = Clock::now();; std::this_thread::sleep_for(kPoll)) {
-    Result<Voters> voters = hubs.Wish(wish);
+Result<Voters> AwaitChange(AnyHub& hubs, const proto::VoterWish& wish, Instant deadline) {
+  proto::Question question;
+  *question.mutable_voter_wish() = wish;
+  Voters voters;
+  std::string cause;
+  const auto is_changed = [&]() -> Result<bool> {
+    const auto answer = hubs.Ask(AnyHub::Proof::kMajority, question, proto::Answer::kElectorate);
+    HW_TRY(answer);
+    cause = answer->electorate().waits_for();
+    if (answer->electorate().voters().changes() <= wish.changes()) return false;
     // Until a majority of the new voters has the change, they may need a demoted hub's copy.
-    const bool chosen = voters.ok() && voters->changes > wish.changes();
-    if (chosen) voters = hubs.Confirmed();
-    if (voters.ok() ? chosen : voters.error().code != ErrorCode::kUnavailable) return voters;
-    const std::string cause = voters.ok() ? hubs.waits_for() : voters.error().message;
-    if (Clock::now() >= deadline) {
-      return Error{ErrorCode::kUnavailable,
-                   fmt::format("the change isn't confirmed within --wait-s{}{}. It may still be "
-                               "under way, so see `headwater status`",
-                               cause.empty() ? "" : ": ", cause)};
-    }
-    if (!cause.empty() && Clock::now() >= began + kExplainAfter &&
-        std::exchange(told, cause) != cause)
+    hubs.Doubt();
+    const Result<Voters> confirmed = hubs.AskVoters();
+    HW_TRY(confirmed);
+    voters = *confirmed;
+    return true;
+  };
+  const Instant explain_at = Clock::now() + kExplainAfter;
+  std::string told;
+  const Status changed = hubs.Await(deadline, [&] {
+    Result<bool> done = is_changed();
+    if (done.ok() ? *done : done.error().code != ErrorCode::kUnavailable) return done;
+    if (!done.ok()) cause = done.error().message;
+    if (!cause.empty() && Clock::now() >= explain_at && std::exchange(told, cause) != cause)
       fmt::print(stderr, "Waiting: {}.\n", Printable(cause));
-  }
+    return done;
+  });
+  if (changed.ok()) return voters;
+  if (changed.error().code != ErrorCode::kUnavailable) return changed.error();
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("the change isn't confirmed within --wait-s{}{}. It may still be "
+                           "under way, so see `headwater status`",
+                           cause.empty() ? "" : ": ", cause)};
 }
 
 Status SetVote(const Arguments& arguments, bool votes) {
@@ -49,9 +59,8 @@ Status SetVote(const Arguments& arguments, bool votes) {
   const auto region =
       votes ? cluster->FindMember(arguments.region) : cluster->Find(arguments.region);
   HW_TRY(region);
-  VoterQuestions hubs(*cluster, FromSeconds(arguments.timeout_s));
-  const Result<Voters> before =
-      Persist(FromSeconds(arguments.timeout_s), [&] { return hubs.Confirmed(); });
+  AnyHub hubs(*cluster, "", FromSeconds(arguments.timeout_s));
+  const Result<Voters> before = hubs.AskVoters();
   HW_TRY(before);
   proto::VoterWish wish;
   wish.set_region(*region);

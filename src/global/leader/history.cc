@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "base/convert.h"
+#include "base/try.h"
 #include "global/leader/closing.h"
 #include "ledger/parts.h"
 
@@ -20,6 +21,21 @@ constexpr std::uint64_t kVersionsToStore = 256;
 const proto::Kept* FindStored(const proto::Report& report, VersionNumber version) {
   const auto found = std::ranges::find(report.stored_kept(), version, &proto::Kept::version);
   return found == report.stored_kept().end() ? nullptr : &*found;
+}
+
+// Whether the run's steps and tokens no longer go on from those of the version, which had `then`.
+Result<bool> WasRewound(const Ledger& ledger, VersionNumber version, const Progress& then) {
+  for (Progress later = ledger.progress(); later.rewinds > then.rewinds;) {
+    const Result<proto::Manifest> made = ledger.Read(ledger.IndexOf(later.restore.version));
+    HW_TRY(made);
+    const VersionNumber before =
+        made->restore().has_rewind() ? later.restore.from : later.restore.version - 1;
+    if (before < version) return true;
+    const Result<Progress> earlier = ledger.ProgressAt(before);
+    HW_TRY(earlier);
+    later = *earlier;
+  }
+  return false;
 }
 
 }  // namespace
@@ -74,6 +90,8 @@ std::optional<proto::Manifest> Historian::Restore() const {
     const Result<proto::Manifest> old = ledger_.Read(ledger_.IndexOf(wish.version()));
     const Result<Progress> then = ledger_.ProgressAt(wish.version());
     if (!old.ok() || !then.ok()) continue;
+    const Result<bool> rewinds = wish.rewind() ? true : WasRewound(ledger_, wish.version(), *then);
+    if (!rewinds.ok()) continue;
     proto::Manifest manifest;
     manifest.set_version(tip.versions);
     *manifest.mutable_payload() = kept->second.payload();
@@ -83,8 +101,7 @@ std::optional<proto::Manifest> Historian::Restore() const {
     *manifest.mutable_drift() = old->drift();
     manifest.mutable_restore()->set_from(wish.version());
     manifest.mutable_restore()->set_steps(then->steps - then->restore.undone_steps);
-    // A version that a rewind went back over holds more steps than the run now counts.
-    if (wish.rewind() || then->steps > ledger_.progress().steps) {
+    if (*rewinds) {
       *manifest.mutable_restore()->mutable_rewind() = ToProto(Progress{then->steps, then->tokens});
     }
     // The version that it replaces is kept, so that the restore can be undone.

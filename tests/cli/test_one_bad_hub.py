@@ -1,0 +1,179 @@
+"""No command gives one hub's view as the run's, or fails at one hub while a majority runs."""
+
+import contextlib
+import random
+import signal
+import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from itertools import permutations
+
+import numpy as np
+import pytest
+from backups import ShapedRun
+from command import REGIONS, call, eventually, objects, output, refusal
+from headwater import ArraySite
+from hubs import Hubs
+from local_run import step_until
+
+ALL = [*REGIONS, "south"]
+
+
+class Wire:
+    """Passes connections on to a port, unless it is cut."""
+
+    def __init__(self, to):
+        self.to, self.is_cut = to, False
+        self.door = socket.create_server(("127.0.0.1", 0))
+        self.port = self.door.getsockname()[1]
+        threading.Thread(target=self.serve, daemon=True).start()
+
+    def serve(self):
+        with contextlib.suppress(OSError):
+            while True:
+                near = self.door.accept()[0]
+                threading.Thread(target=self.connect, args=[near], daemon=True).start()
+
+    def connect(self, near):
+        with (
+            contextlib.suppress(OSError),
+            near,
+            socket.create_connection(("127.0.0.1", self.to)) as far,
+        ):
+            threading.Thread(target=self.pump, args=[far, near], daemon=True).start()
+            self.pump(near, far)
+
+    def pump(self, source, sink):
+        with contextlib.suppress(OSError):
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while (data := source.recv(1 << 16)) and not self.is_cut:
+                sink.sendall(data)
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+
+class WiredHubs(Hubs):
+    """South has no vote. The operator reaches every hub, even one that is cut off."""
+
+    def __init__(self, root):
+        super().__init__(
+            root, "beat = 0.2\ncheckpoint_every = 4", regions=ALL, non_voters=["south"]
+        )
+        self.wires = {(a, b): Wire(self.site_port(b) - 1) for a, b in permutations(ALL, 2)}
+        for (region, _), wire in self.wires.items():
+            file = self.home(region) / "cluster.toml"
+            file.write_text(file.read_text().replace(f':{wire.to}"', f':{wire.port}"'))
+
+    def __exit__(self, *_):
+        super().__exit__()
+        for wire in self.wires.values():
+            wire.door.shutdown(socket.SHUT_RDWR)
+            wire.door.close()
+
+    def cut(self, region):
+        for pair, wire in self.wires.items():
+            wire.is_cut = region in pair
+
+
+def at_once(folder, *commands):
+    """Each must succeed with no warning."""
+
+    def run(words):
+        done = call(words[0], folder, *words[1:], "--timeout-s=60")
+        assert (done.returncode, "warning" in done.stderr) == (0, False), (words, done.stderr)
+        return done.stdout
+
+    with ThreadPoolExecutor(len(commands)) as pool:
+        return list(pool.map(run, commands))
+
+
+@pytest.mark.parametrize("fault", ["cut", "killed", "paused"])
+def test_commands_that_meet_a_fault_go_on_at_another_hub(tmp_path, fault):
+    """The command's first choice is the first region that answers, so north suffers most."""
+    draw = random.Random(fault)
+    victim = "north" if fault == "cut" else draw.choice(REGIONS)
+    with WiredHubs(tmp_path) as hubs:
+        hubs.begin("south")
+        hubs.advance("south", 6)
+        kept = eventually(
+            lambda: [k for k in objects("history", hubs.folder)[0]["kept"] if k["stored"]]
+        )[-1]["version"]
+        output("pin", hubs.folder, kept, "--timeout-s=60")
+        eventually(lambda: all(hubs.status(region).get("leader") for region in ALL))
+        strike = {
+            "cut": lambda: hubs.cut(victim),
+            "killed": lambda: hubs.kill(victim),
+            "paused": lambda: hubs.processes[victim].send_signal(signal.SIGSTOP),
+        }[fault]
+        # A cut comes first, since only a hub that doesn't know of it yet can mislead.
+        timer = threading.Timer(0 if fault == "cut" else draw.uniform(0.05, 0.3), strike)
+        timer.start()
+        commands = (
+            ("restore", kept),
+            ("quarantine", "--region=west"),
+            ("promote", "--region=south"),
+            ("ledger", "--version", kept),
+        )
+        assert "votes now" in at_once(hubs.folder, *commands)[2]
+        timer.join()
+
+        history, members, ledger, *_ = at_once(
+            hubs.folder,
+            ("history",),
+            ("members",),
+            ("ledger", "--from=1"),
+            ("data",),
+            ("export", tmp_path / "model"),
+            ("tensorboard", tmp_path / "curves"),
+        )
+        assert f"restored version {kept}" in history
+        assert "west: the region is quarantined" in members
+        assert f"restores version {kept}" in ledger
+
+
+def test_a_hub_that_missed_a_change_of_voters_does_not_name_them(tmp_path):
+    with WiredHubs(tmp_path) as hubs:
+        hubs.begin("east")
+        eventually(lambda: "3 of 3 replicas vote" in output("status", hubs.folder))
+        hubs.cut("north")
+        eventually(lambda: not hubs.status("north").get("leader"))
+        hubs.advance("east")
+        for _ in range(5):
+            said = output("status", hubs.folder)
+            assert "3 of 3" not in said
+        eventually(lambda: "one more replica would stop" in output("status", hubs.folder))
+
+        output("promote", hubs.folder, "--region=south", "--timeout-s=60")
+        output("demote", hubs.folder, "--region=north", "--timeout-s=60")
+        hubs.advance("east")
+        for _ in range(5):
+            assert "Voters: east, west, south." in output("status", hubs.folder)
+        assert "votes; run" in refusal("remove-region", hubs.folder, "--region=south")
+
+        # Alone, north knows only the old voters.
+        hubs.kill("east", "west", "south")
+        assert "can't tell" in refusal("remove-region", hubs.folder, "--region=south")
+
+
+def test_commands_read_around_each_hubs_damage(tmp_path):
+    settings = 'beat = "fastest"\nround_steps = 1\nhistory = 0'
+    with ShapedRun(tmp_path / "run", settings, regions=REGIONS) as run:
+        site = run.join(ArraySite, {"w": (weights := np.zeros(2048, np.float32))})
+        while site.version.number < 1200:  # A hub has the last 1,024 entries in memory.
+            step_until(
+                lambda last=site.version.number: site.version.number > last,
+                lambda: np.add(weights, 1, out=weights),
+                lambda: site.step(1),
+            )
+        site.leave()
+        for place, region in enumerate(REGIONS, 1):
+            chapter = run.folder / f"data/{region}/chapters/000000.hw"
+            eventually(chapter.exists)
+            with chapter.open("r+b") as file:
+                file.seek(chapter.stat().st_size * place // 40)
+                file.write(b"rot")
+        members, ledger = at_once(run.folder, ("members",), ("ledger", "--from=1"))
+        assert members == output("members", run.folder, "--timeout-s=60")
+        indices = [int(line.split()[1]) for line in ledger.splitlines() if line.startswith("entry")]
+        assert indices == list(range(1, len(indices) + 1))
+        assert len(indices) > 1200
