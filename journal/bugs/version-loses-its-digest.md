@@ -1,13 +1,24 @@
-# After all hubs crash, a version's digest can be all zeros (open)
+# After all hubs crashed, a version's digest could be all zeros
 
 **Found by** an independent test of the hubs, in a recorded run with ordinary settings.
 
-**How it shows.** Sites were told a version's digest. After the restart, `Reader.hold` gave zeros for it, also 40 versions later. Exports, backups and restores of that version then check no digest.
+**How it showed.** Sites were told a version's digest. After the restart, `Reader.hold` gave zeros for it, also 40 versions later. Exports, backups and restores of that version then checked no digest.
 With the fastest beat and a checkpoint at every version, 4 of 12 crashes did that.
 
-**Cause,** by reading. The hubs start from the checkpoint of version N while the ledger has yet to record the digest of N - 1. No new process computes that version, so the ledger skips it.
-`Head::VersionAt` answers with zeros, as for a version from before digests were recorded.
+**Cause.** The hubs started from the checkpoint of version N while the ledger had yet to record the digest of N - 1. No new process computed that version, so the ledger skipped it.
+The hub answered with zeros, as for a version from before digests were recorded, and readers then skipped their check.
 
-**Left to try.** Start from the newest checkpoint that the ledger has a digest for, and keep that one until a later one has. No fix has been tried.
+**Fix,** in two parts.
 
-**Test.** `Digests.KnownBugEveryVersionHasOneAfterAllHubsHaveCrashed` is expected to fail.
+- A hub starts from a checkpoint that passes over no unattested version, if it has the steps. It keeps such a checkpoint until the ledger has caught up, for 16 versions at most.
+- No reader skips its check any more. If the hub has no digest, the reader takes it from a first read, and checks each further read against that.
+
+The second part is needed because the ledger can still have a gap. A leader that is far behind attests only the versions that a majority happened to report.
+The simulator showed one such gap in 340 seeds. Such a version is checked against a second computation of its hub, and not against a majority's.
+
+**Turned down.** Reports that list every unattested digest would close most of those gaps, but not one that a hub sleeps through. An errand in which the hub computes the digest
+would make `hold` fail or wait for minutes with a large model.
+
+**Tests.** `Digests.EveryVersionHasOneAfterAllHubsHaveCrashed`, which was expected to fail, and `ReaderTest.AVersionThatTheLedgerHasNoDigestForIsCheckedAgainstAFirstRead`. The finder's script passes.
+
+**Cost.** A start within about two versions of a checkpoint replays from the one before. A version without a digest in the ledger is sent twice.

@@ -2,12 +2,11 @@
 #include <gtest/gtest.h>
 
 #include "history/scripted_run.h"
-#include "main/known_bug.h"
 
 namespace headwater::sim {
 namespace {
 
-TEST(Digests, KnownBugEveryVersionHasOneAfterAllHubsHaveCrashed) {
+TEST(Digests, EveryVersionHasOneAfterAllHubsHaveCrashed) {
   ScriptedRun run({});
   for (const RegionId region : {0, 1, 2}) {
     run.config(region).checkpoint_every = 1;
@@ -23,7 +22,7 @@ TEST(Digests, KnownBugEveryVersionHasOneAfterAllHubsHaveCrashed) {
   int unknown = 0;
   for (std::uint64_t version = 0; version + 2 < run.version(); ++version)
     unknown += run.head(0).VersionAt(version)->version.digest == Digest() ? 1 : 0;
-  KnownBug([&] { EXPECT_EQ(unknown, 0); });
+  EXPECT_EQ(unknown, 0);
 }
 
 }  // namespace

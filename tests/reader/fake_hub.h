@@ -154,7 +154,7 @@ class FakeHub final : public HubView {
   Result<proto::Version> VersionAt(std::uint64_t /*number*/, Disk /*disk*/) override {
     const Result<Version> newest = Newest(Disk::kRecovered);
     if (!newest.ok()) return newest.error();
-    return ToProto(*newest);
+    return ToProto(has_digests ? *newest : Version{newest->number, Digest()});
   }
   Result<proto::DataAnswer> Data(const proto::DataQuery& /*query*/, Disk /*disk*/) override {
     return proto::DataAnswer();
@@ -201,6 +201,7 @@ class FakeHub final : public HubView {
   std::atomic<int> reports = 0;
   std::atomic<int> slow_reports = 0;  // So many of the first aren't recorded yet.
   std::atomic<bool> has_old_entries = true;
+  std::atomic<bool> has_digests = true;  // Of versions that are asked for by number.
   std::atomic<bool> recovered = true;
   std::atomic<bool> stalled = false;
 

@@ -62,6 +62,21 @@ TEST_F(ReaderTest, RefusesValuesThatFailTheirDigest) {
   EXPECT_EQ(Open()->ReadNewest().error().code, ErrorCode::kCorrupt);
 }
 
+TEST_F(ReaderTest, AVersionThatTheLedgerHasNoDigestForIsCheckedAgainstAFirstRead) {
+  hub_.has_digests = false;
+  int pulls = 0;
+  head_.on_pull = [&](std::uint64_t /*skip*/) { head_.wrong = ++pulls > 3 && pulls % 2 == 0; };
+  const auto reader = Open();
+  const auto held = reader->Hold(7);
+  ASSERT_TRUE(held.ok()) << held.error().message;
+  EXPECT_EQ((*held)->version(), hub_.VersionOf(7));
+  EXPECT_EQ(reader->ReadVersion(7)->version, hub_.VersionOf(7));
+  const auto wrong_read = (*held)->Read({});
+  const auto wrong_version = reader->ReadVersion(7);
+  EXPECT_TRUE(!wrong_read.ok() && wrong_read.error().code == ErrorCode::kCorrupt);
+  EXPECT_TRUE(!wrong_version.ok() && wrong_version.error().code == ErrorCode::kCorrupt);
+}
+
 TEST_F(ReaderTest, ReadsMoreEntriesThanOneAnswerHolds) {
   const auto reader = Open();
   const auto entries = *reader->Entries(2, 5000);

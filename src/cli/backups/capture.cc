@@ -204,8 +204,7 @@ Result<Backup> WriteBackup(const HeldVersion& version, bool on_budget, proto::Ba
                            Shelf& shelf, const Path& folder) {
   HW_TRY(WriteParts(version, on_budget, shelf, folder, record));
   const Version written{version.version().number, VersionDigestOf(record)};
-  // The ledger has no digest for the versions of earlier releases.
-  if (version.version().digest != Digest() && written != version.version()) {
+  if (written != version.version()) {
     return Error{ErrorCode::kCorrupt,
                  fmt::format("the hub sent version {} with the wrong digest", written.number)};
   }

@@ -35,6 +35,16 @@ Duration ReplayTime(const Layout& layout) {
   return std::chrono::seconds(layout.shard(0).count / kReplayedEachSecond);
 }
 
+// The ledger has no digest of the first releases' versions, nor of one that its leader passed over.
+// A first read then gives the digest, and the hub must compute the same values again for the next.
+Status LearnDigest(Version& version, const Layout& layout, StripedRead& read) {
+  if (version.digest != Digest()) return {};
+  ModelBuilder builder(layout, std::vector<bool>(layout.tensors().size()), ValueSink());
+  HW_TRY(read.Pull(version.number, builder));
+  version.digest = builder.digest();
+  return {};
+}
+
 // Only kept versions can be restored, so those need figures most.
 std::uint64_t NextAfter(std::uint64_t last, const proto::History& history) {
   std::uint64_t next = history.applied();
@@ -76,12 +86,11 @@ class HubVersion final : public HeldVersion {
     StripedRead read = Stripes();
     ModelBuilder builder(layout_, All(tensors()), sink);
     HW_TRY(read.Pull(version_.number, builder));
-    if (version_.digest != Digest() && builder.digest() != version_.digest) {
+    if (builder.digest() != version_.digest) {
       return Error{ErrorCode::kCorrupt,
                    fmt::format("the hub sent version {} with the wrong digest", version_.number)};
     }
-    const Version version{version_.number, builder.digest()};
-    return std::move(builder).Finish(version);
+    return std::move(builder).Finish(version_);
   }
 
  private:
@@ -238,13 +247,15 @@ class HubReader final : public Reader {
   Result<std::unique_ptr<HeldVersion>> HoldOnce(std::optional<std::uint64_t> number) {
     const auto model = AskModel(number);
     HW_TRY(model);
-    const Version version = FromProto(model->version());
+    Version version = FromProto(model->version());
     auto layout = Layout::Of(FromProto(model->spec()));
     if (!layout.ok()) return Broken(layout.error().message);
     auto stripes = StripesOf(*model, *layout);
     HW_TRY(stripes);
     auto hold = VersionHold::Take(*stripes, version.number, timeout_);
     HW_TRY(hold);
+    StripedRead read(*stripes, timeout_ + ReplayTime(*layout), timeout_);
+    HW_TRY(LearnDigest(version, *layout, read));
     Question question;
     question.mutable_find()->set_version(version.number);
     const auto found = head_.Ask(question, Answer::kFindings);
@@ -285,16 +296,14 @@ class HubReader final : public Reader {
     if (wanted.size() != layout->tensors().size()) {
       return Error{ErrorCode::kInvalid, "the choice must have one flag for each tensor"};
     }
+    if (number) HW_TRY(LearnDigest(version, *layout, *read));
     Model model{version, layout->tensors(), std::vector<std::vector<float>>(wanted.size())};
     const auto pull = [&](const ValueSink& sink) -> Status {
       ModelBuilder builder(*layout, wanted, sink);
       HW_TRY(read->Pull(version.number, builder));
-      // The ledger has no digest for the versions of earlier releases.
-      if (number && version.digest == Digest()) version.digest = builder.digest();
       if (builder.digest() != version.digest) {
         return Broken(fmt::format("version {} with the wrong digest", version.number));
       }
-      model.version = version;
       model.values = std::move(builder).Finish(version).values;
       return {};
     };

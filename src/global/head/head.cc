@@ -225,14 +225,23 @@ std::optional<Attestation> Head::Agreed(VersionNumber version) const {
   return agreed && agreed->version.number == version ? agreed : std::nullopt;
 }
 
+// A start from such a checkpoint would pass over versions that the ledger has no digest for yet. If
+// all hubs did that, nobody could ever give it one.
+std::uint64_t Head::UnprovenFrom() const {
+  const LedgerTip& tip = context_.ledger.tip();
+  // Alone, it could prove a checkpoint only by the ledger's digest of a later version.
+  if (!agreement_.recovered() && !serving_.shown())
+    return std::max<std::uint64_t>(tip.attested, 1) - 1;
+  const std::uint64_t forgotten = tip.versions - std::min(tip.versions, Lockstep::kDigestsKept);
+  return std::max(tip.attested, forgotten) + 1;
+}
+
 void Head::SendOrders() {
   if (const proto::Manifest* pinned = agreement_.pinned()) needed_.Hold(*pinned);
   proto::Course course;
   course.set_recovered(agreement_.recovered());
   course.set_ledger_lags(ledger_lags_ && config_.stripes > 1);
-  // Alone, it could prove a checkpoint only by the ledger's digest of a later version.
-  if (!agreement_.recovered() && !serving_.shown())
-    course.set_unproven_from(std::max<std::uint64_t>(context_.ledger.tip().attested, 1) - 1);
+  course.set_unproven_from(UnprovenFrom());
   needed_.Describe(course);
   history_.Describe(course);
   lockstep_.Describe(course);

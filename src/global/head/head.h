@@ -184,6 +184,8 @@ class Head : private AgreementHost {
   void SeekFirstWeights();
   void MoveModel();
   [[nodiscard]] std::optional<Attestation> Agreed(VersionNumber version) const;
+  // As in proto::Course.
+  [[nodiscard]] std::uint64_t UnprovenFrom() const;
   void LogDamage();
   void SendOrders();
   [[nodiscard]] bool HasLeadersAgenda() const;

@@ -7,11 +7,6 @@
 #include "base/digest.h"
 
 namespace headwater {
-namespace {
-
-constexpr std::size_t kDigestsKept = 16;
-
-}  // namespace
 
 bool Lockstep::Take(StripeId stripe, const proto::StripeReport& report) {
   if (report.rebuilds() != rebuilds_) return false;

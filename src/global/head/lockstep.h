@@ -15,6 +15,8 @@ namespace headwater {
 
 class Lockstep {
  public:
+  static constexpr std::uint64_t kDigestsKept = 16;
+
   // `shown` is a version that an earlier process of this hub knew to be right.
   explicit Lockstep(std::uint32_t stripes, std::optional<Version> shown = std::nullopt)
       : stripes_(stripes), shown_(shown) {}

@@ -185,7 +185,8 @@ std::uint64_t Chain::OldestToLease(std::uint64_t floor) const {
   return floor;
 }
 
-void Chain::Truncate(std::uint64_t applied, std::vector<Digest> needed) {
+void Chain::Truncate(std::uint64_t applied, std::vector<Digest> needed,
+                     std::uint64_t unproven_from) {
   const std::uint64_t newest = context_.book.version().value_or(0);
   std::vector<std::uint64_t> own = Checkpoints();
   std::erase_if(own, [applied](std::uint64_t version) { return version > applied; });
@@ -195,7 +196,8 @@ void Chain::Truncate(std::uint64_t applied, std::vector<Digest> needed) {
       std::erase(own, kept.version());
   }
   // The older of two checkpoints stands in if the newer one turns out to be damaged.
-  const std::uint64_t floor = own.size() < 2 ? 0 : own[own.size() - 2];
+  const auto proven = std::ranges::upper_bound(own, unproven_from) - own.begin();
+  const std::uint64_t floor = proven < 2 ? 0 : *(own.begin() + proven - 2);
   std::uint64_t first_step = floor;
   std::set<std::uint64_t> leased;
   std::set<std::uint64_t> old;

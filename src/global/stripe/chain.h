@@ -37,8 +37,9 @@ class Chain {
   // Keeps what the peer is about to fetch, for a while, and says what there is.
   proto::Inventory Lease(RegionId peer, std::uint64_t from_version);
   // Drops what is behind this hub's own checkpoints, but for kept versions, and the steps that
-  // lost.
-  void Truncate(std::uint64_t applied, std::vector<Digest> needed);
+  // lost. One checkpoint from before `unproven_from` stays, with the steps after it.
+  void Truncate(std::uint64_t applied, std::vector<Digest> needed,
+                std::uint64_t unproven_from = UINT64_MAX);
 
  private:
   struct Hold {

@@ -168,7 +168,7 @@ void Stripe::Tidy(std::vector<Digest> needed) {
   if (!applied || !course_.has_sound_through()) return;
   applier_.ListInUse(needed);
   errands_.ListInUse(needed);
-  chain_.Truncate(std::min(*applied, course_.sound_through()), needed);
+  chain_.Truncate(std::min(*applied, course_.sound_through()), needed, course_.unproven_from());
   if (course_.sound_through() == book_.version() && chain_.Rebuilds(course_.sound_through())) {
     archive_.ClearAside();
   }
