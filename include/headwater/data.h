@@ -27,7 +27,7 @@ struct DataWeight {
 
 // For data that machines compute with different rounding, so that its `content` differs. Sites also
 // share a set if they have the same size and outline, and their sketches differ by 1 at most in
-// each number.
+// each number. A site is refused if it has a set's content, but not its likeness.
 struct Likeness {
   std::string outline;         // Any bytes that stand for all that is exact. Empty for no likeness.
   std::vector<double> sketch;  // At most 16 numbers.
@@ -57,6 +57,7 @@ struct DataOptions {
   // A batch with fewer, as at the data's end, is filled up to so many with repeats. Data-parallel
   // ranks need a sample each.
   std::uint64_t least = 1;
+  bool only_if_known = false;  // A set that the run lacks is then refused, and not added.
 };
 
 struct DataSample {
@@ -123,6 +124,8 @@ class Sampler {
   [[nodiscard]] virtual std::vector<std::string> TakeWarnings() = 0;
   // Whether the first site of the set at this position gave the run a Likeness.
   [[nodiscard]] virtual bool has_likeness(std::uint32_t set) const = 0;
+  // Whether the operator has barred all of this batch. End a long one then, and pass it over.
+  [[nodiscard]] virtual bool is_barred(std::uint64_t batch) const = 0;
 };
 
 }  // namespace headwater

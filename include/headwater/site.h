@@ -195,9 +195,12 @@ class Site {
   // those of the first site that had it. Unsaved ones that this site lacks are left out.
   [[nodiscard]] virtual Fingerprints constants() const = 0;
 
-  // The newest version seen. It never goes back. These four may be called from any thread.
+  // The newest version seen. It never goes back. These five may be called from any thread.
   [[nodiscard]] virtual Version version() const = 0;
+  // At that version. After Leave, it is newest_progress().
   [[nodiscard]] virtual Progress progress() const = 0;
+  // It has all work whose fate the site has heard, so it may be that of a later version.
+  [[nodiscard]] virtual Progress newest_progress() const { return progress(); }
   // Whether the run has only its first weights, as far as this site has been told.
   [[nodiscard]] virtual bool run_is_new() const = 0;
   // The share of the time since Join that the training thread spent outside this library.

@@ -66,6 +66,8 @@ struct Restore {
   std::uint64_t version = 0;  // The version that it made,
   std::uint64_t from = 0;     // with the weights of this one.
   double undone_steps = 0;    // Of Progress::steps, those that the model no longer holds.
+
+  bool operator==(const Restore&) const = default;
 };
 
 // How far the run has come, counting only work in acknowledged versions.
@@ -76,6 +78,8 @@ struct Progress {
   Unit unit = Unit::kUnknown;  // Of `tokens`. The first work in a version sets it.
   // How often steps and tokens were taken back, by `restore --rewind` or a start from a backup.
   std::uint32_t rewinds = 0;
+
+  bool operator==(const Progress&) const = default;
 };
 
 enum class DType {

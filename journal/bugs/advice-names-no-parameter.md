@@ -1,4 +1,4 @@
-# After an edit on one rank, the others' advice names no parameter (open)
+# After an edit on one rank, the others' advice named no parameter
 
 **Found by** a review of the open bugs.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Ranks share only the kind of a change. `Edits::NameIn` has a phrase for a name that it lacks, and `Edits::Settle` puts that into its advice.
 
-**Left to do.** Send the reader to the other rank's error, which has the name. No fix has been tried.
+**Fix.** That error now sends the reader to the other rank's, which has the name. It costs nothing.
 
-**Test.** `test_the_advice_after_another_ranks_edit_has_no_made_up_name` is expected to fail.
+**Test.** `test_the_advice_after_another_ranks_edit_has_no_made_up_name`.

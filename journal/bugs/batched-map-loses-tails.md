@@ -9,7 +9,8 @@
 **Fix.** The callback leaves such a stream to the Trainer, and warns. It sees `drop_last_batch` in the stream's parts. For any other batched map, it counts the rows of eight files together and apart.
 
 **What that broke.** An independent test of upgrades resumed a job whose packed stream 0.3.0 had handed out. The callback now left it to the Trainer, and 36 of its next 90 files were done already.
-Such a set now stays handed out. The site can learn that only by opening the set, so a stream that is left to the Trainer shows in `headwater data` as a set with nothing done.
+Such a set now stays handed out. The site first learned that by opening the set, which left an empty set in the ledger. It now asks with `only_if_known`, which the hub answers by itself:
+`test_a_stream_that_is_left_to_the_trainer_makes_no_set`.
 
 **Test.** `shuffled_streams.py`.
 

@@ -1,4 +1,4 @@
-# A finite float64 buffer above 3.4e38 keeps a site out, as "not finite" (open)
+# A finite float64 buffer above 3.4e38 kept a site out, as "not finite" (partly open)
 
 **Found by** an independent test of the clients.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `Split` in `src/numeric/buffer_values.cc` stores a double as a sum of floats, which overflows. By the code, values under 1e-45 likewise become zero.
 
-**Left to do.** Give the largest double a stand-in, as the largest float has. For other such values, say that they are beyond the range of fp32, and that `local=` helps. No fix has been tried.
+**Fix.** The largest and the lowest double have stand-ins. A reader gets an infinity for them, whose second float keeps the stand-in, so an export has the exact value. Other values beyond fp32's range get an error that says so.
 
-**Test.** `test_a_float64_buffer_beyond_the_range_of_fp32_is_not_called_infinite` is expected to fail.
+**Seen on the way.** A reader got a stand-in's value in each of a double's three floats. So the largest fp32 in a float64 buffer was read and exported as three times that. It is now in the first float only.
+
+**Tests.** `test_wide_buffers.py`, whose case of 1e300 is expected to fail.

@@ -28,8 +28,8 @@ Such anneals of 20 steps made 23 or 24. A new site now [waits for the run's newe
 **Room for a region that had left.** If a phase began in another region at once, three steps in each of two regions counted as 5. A hub calls itself working for over a second after its last delta, so the next region got half a share.
 The leader now leaves no room for a region with neither sites nor work: `Weighing.ARegionWhoseSitesHaveLeftIsLeftNoRoom`.
 
-**Still open.** A hub without a leader can't know that version. A site learns the run's count only with a regional model, so `site.progress` is short after `leave`.
-Waiting for `start` would hang a lone site, and believing `start` would let a schedule that begins later run ahead. Left to try: send the ledger's count with each verdict.
+**Still open.** A hub without a leader can't know that version.
+Waiting for `start` would hang a lone site, and believing `start` would let a schedule that begins later run ahead.
 `test_a_phase_has_its_own_steps_though_the_runs_count_comes_late` is expected to fail.
 
 **Tests.** `test_phases.py` checks the rate of every step. `stacks/anneals.py` does so with the real schedulers of Megatron and DeepSpeed, and `test_trainer.py` with a Trainer.

@@ -11,7 +11,10 @@
 
 **What went wrong.** The first fix used only the listed order. An independent test of it listed the files with an unsorted `glob`, and lost the same fifth.
 
-**What is left.** Sites whose copies have names that sort differently even so, or who list an unshuffled, named stream in different orders, still number the files apart.
-The run would have to refuse a site that has a set's key and another likeness. `test_copies_with_unrelated_names_have_one_numbering` is expected to fail.
+**Second fix.** Copies whose names sort differently even so had one key, and two likenesses. `Mixture::IsReady` now refuses a site that has a set's key and another likeness.
+No fix lets such a site train: it would need the first site's names, or the first row of every file.
+
+**What is left.** A set that the user has named is not read, since its rows may differ at each read. Its files can still be numbered apart.
+That case of `test_a_copy_whose_files_sort_in_another_order_is_refused` is expected to fail.
 
 **Test.** `shuffled_streams.py`, whose sites now differ in their folders and widths. It also undoes nested shuffles of joined streams. The fix costs nothing.

@@ -126,8 +126,12 @@ class PythonSite {
   }
 
   PythonSampler OpenData(const std::vector<DataTuple>& sets, std::uint64_t batch,
-                         std::uint64_t least, const std::vector<LikenessTuple>& likenesses) {
-    const DataOptions options{.sets = SetsOf(sets, likenesses), .batch = batch, .least = least};
+                         std::uint64_t least, const std::vector<LikenessTuple>& likenesses,
+                         bool only_if_known) {
+    const DataOptions options{.sets = SetsOf(sets, likenesses),
+                              .batch = batch,
+                              .least = least,
+                              .only_if_known = only_if_known};
     Sampler* sampler = *WithDevice([site = site(), &options] { return site->OpenData(options); });
     return {[this] { return site(); }, *sampler, options.sets};
   }
@@ -241,6 +245,8 @@ void BindState(nb::class_<PythonSite>& site) {
   site.def("constants", [](PythonSite& self) { return self.site()->constants(); });
   site.def("run_is_new", [](PythonSite& self) { return self.site()->run_is_new(); });
   site.def("progress", [](PythonSite& self) { return TupleOf(self.site()->progress()); });
+  site.def("newest_progress",
+           [](PythonSite& self) { return TupleOf(self.site()->newest_progress()); });
   site.def(
       "next_event", [](PythonSite& self) { return self.events().Next(); },
       nb::call_guard<GilRelease>());
@@ -263,7 +269,8 @@ NB_MODULE(_native, module) {
            nb::arg("rank"), nb::arg("ranks"), nb::arg("newest_seen").none(), nb::arg("overlap"));
   site.def("close", &PythonSite::Close);
   site.def("open_data", &PythonSite::OpenData, nb::arg("sets"), nb::arg("batch"), nb::arg("least"),
-           nb::arg("likenesses") = nb::list(), nb::keep_alive<0, 1>());
+           nb::arg("likenesses") = nb::list(), nb::arg("only_if_known") = false,
+           nb::keep_alive<0, 1>());
   PythonSampler::Bind(module, Raise);
   BindTraining(site);
   BindState(site);

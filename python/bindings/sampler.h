@@ -65,6 +65,9 @@ class PythonSampler {
     sampler.def("has_likeness", [](PythonSampler& self, std::uint32_t set) {
       return self.Alive()->has_likeness(set);
     });
+    sampler.def("is_barred", [](PythonSampler& self, std::uint64_t batch) {
+      return self.Alive()->is_barred(batch);
+    });
     sampler.def("close", [](PythonSampler& self) { self.Alive()->Close(); });
     sampler.def("passes_done", [](PythonSampler& self) { return self.Alive()->passes_done(); });
   }

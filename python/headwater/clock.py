@@ -40,12 +40,14 @@ class Clock:
     """The run's progress is known only up to its last version, which is some seconds old.
 
     So the clock counts the site's own steps, and is corrected only if that takes it further from
-    the run than one version explains. A site that trains alone then keeps its own count.
+    the run than one version explains. A site that trains alone then keeps its own count. One
+    that has proved faster than the run gets no room ahead, since it would use it up and end early.
     """
 
     def __init__(self, now: Reading, lead: float) -> None:
         self.lead = lead
         self._undone = 0.0  # The site's work up to the last rewind. No version will add any of it.
+        self._is_fast = False
         self._set(now)
 
     def _set(self, now: Reading) -> None:
@@ -63,6 +65,7 @@ class Clock:
             self._versions.append(now)
         least, most = self._bounds(now)
         counted = self._position + now.own - self._own
+        self._is_fast |= counted > most + 0.5
         self._position = max(self._position, least, min(counted, most))
         self._own = now.own
         return self.lead + self._position
@@ -70,11 +73,12 @@ class Clock:
     def _bounds(self, now: Reading) -> tuple[float, float]:
         first, last = self._versions[0], self._versions[-1]
         pairs = list(pairwise(self._versions))
-        # News of a version and of the site's part in it don't come together.
+        # News of a version may come before that of the site's part in it.
         own_doubt = max((new.judged - old.judged for old, new in pairs), default=0)
+        runs_doubt = max((new.run - old.run for old, new in pairs), default=0)
         run, judged = last.run - first.run, last.judged - first.judged
         # Never above 1: after a pause the site looks slow, and a jump can't be taken back.
-        pace = run / judged if judged > run + own_doubt else 1
-        doubt = max([pace * own_doubt, *(new.run - old.run for old, new in pairs)])
+        pace = run / judged if judged > run + runs_doubt else 1
+        doubt = max(pace * own_doubt, runs_doubt)
         likely = now.run + pace * (now.own - last.judged)
-        return max(now.run, likely - doubt), likely + doubt
+        return max(now.run, likely - doubt), likely + (0 if self._is_fast else doubt)

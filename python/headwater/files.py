@@ -8,7 +8,10 @@ import time
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
+from itertools import compress
 from typing import TYPE_CHECKING, Any
+
+import numpy as np
 
 from headwater.data import Data
 from headwater.errors import HeadwaterError
@@ -74,6 +77,7 @@ class Files(Supply):
     def take_rows(self) -> list[Any]:
         """It is empty at the data's end."""
         reading = self._reading
+        self._end_barred_files()
         self._open_files()
         while len(reading.ready) < self._rows:
             if len(reading.skipped) >= (MOST_SKIPS if reading.fronts or reading.ready else 1):
@@ -187,6 +191,20 @@ class Files(Supply):
             self.return_ahead(file.taken)
         self._planned = []
         return lines
+
+    def _end_barred_files(self) -> None:
+        """The rows that the loop has stay with it."""
+        reading, sampler = self._reading, self._sampler
+        if not (files := [line.file for line in reading.fronts]):
+            return
+        own = [bool(sampler and sampler.is_barred(file.taken.id)) for file in files]
+        for file in compress(files, self._from_first_rank(np.array(own, np.int64))):
+            for lines in reading.fronts, reading.ready, *reading.skipped:
+                kept = [line for line in lines if line.file is not file]
+                file.untrained -= len(lines) - len(kept)
+                lines.clear()
+                lines.extend(kept)
+            self._fail(file)
 
     def _open_files(self) -> None:
         self._pass_over_failed()

@@ -351,11 +351,11 @@ class Site:
         length = steps if tokens is None else tokens
         if not length > 0:
             raise HeadwaterError(f"a schedule's step must be positive, not {length}")
-        progress = self.progress
+        judged = self._pump.judged_steps  # Read first, so that the progress has all of these.
+        judged -= bisect.bisect_right(self._empty_steps, judged)
+        progress = self.progress if self._final else progress_of(self._native.newest_progress())
         run = progress.steps if tokens is None else progress.tokens
         each = 1 if tokens is None else self._tokens / max(1, self._steps)
-        judged = self._pump.judged_steps
-        judged -= bisect.bisect_right(self._empty_steps, judged)
         return Reading(run - start, each * self._steps, each * judged, progress.rewinds), length
 
     def _count(self, tokens: SupportsIndex | None) -> int:

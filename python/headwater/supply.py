@@ -78,13 +78,14 @@ class Supply:
         least: int = 1,
         per_step: int = 0,
         alone: bool = False,
+        only_if_known: bool = False,
     ) -> None:
         self.site = site
         self._sets = list(data) if isinstance(data, Sequence) else [data]
         if not all(isinstance(each, Data) for each in self._sets):
             raise HeadwaterError("give a headwater.Data, such as Data.of(rows), or a list of them")
         self._identities = [(each.content or each.name, each.size) for each in self._sets]
-        self._size, self._least = size, least
+        self._size, self._least, self._only_if_known = size, least, only_if_known
         self._tell = None if alone else site._broadcast_for((self._sets, size, least), per_step > 0)
         self._asks = alone or site._rank == 0
         self._lock = threading.RLock()  # A loader's thread may take batches during a step.
@@ -398,7 +399,9 @@ class Supply:
         if self._asks:
             sets = [_described(each) for each in self._sets]
             likenesses = [each.likeness for each in self._sets]
-            self._sampler = self._opened_at.open_data(sets, self._size, self._least, likenesses)
+            self._sampler = self._opened_at.open_data(
+                sets, self._size, self._least, likenesses, self._only_if_known
+            )
             _say_warnings(self._sampler)
         if self._tell:  # The first rank has waited for the hubs.
             self._tell(np.zeros(1, np.int64), is_patient=True)

@@ -29,7 +29,8 @@ struct StandIn {
 constexpr Exact kInfinity = std::numeric_limits<Exact>::infinity();
 constexpr Exact kLargestFloat = std::numeric_limits<float>::max();
 constexpr Exact kLargestBFloat16 = 0x1.FEp127L;
-constexpr std::array<StandIn, 8> kStandIns{
+constexpr Exact kLargestDouble = std::numeric_limits<double>::max();
+constexpr std::array<StandIn, 10> kStandIns{
     {{0x1.000102p-100F, kInfinity},
      {0x1.000104p-100F, -kInfinity},
      {0x1.000106p-100F, std::numeric_limits<Exact>::quiet_NaN()},
@@ -37,9 +38,9 @@ constexpr std::array<StandIn, 8> kStandIns{
      {0x1.00010Cp-100F, kLargestFloat},
      {0x1.00010Ep-100F, -kLargestFloat},
      {0x1.000110p-100F, kLargestBFloat16},
-     {0x1.000112p-100F, -kLargestBFloat16}}};
-// A model can hold the others as they are. Only an update can't.
-constexpr std::span<const StandIn> kModelsStandIns = std::span(kStandIns).first(4);
+     {0x1.000112p-100F, -kLargestBFloat16},
+     {0x1.000114p-100F, kLargestDouble},
+     {0x1.000116p-100F, -kLargestDouble}}};
 
 // Calls use(a value of the C++ type). The 8-bit floats go as bytes.
 template <typename Use>
@@ -96,8 +97,8 @@ Exact Sum(std::span<const float> terms) {
   return std::accumulate(terms.begin(), terms.end(), -Exact{0});  // Adding to it keeps a -0.
 }
 
-Exact Replaced(Exact value, std::span<const StandIn> stand_ins) {
-  for (const StandIn& each : stand_ins) {
+Exact Replaced(Exact value) {
+  for (const StandIn& each : kStandIns) {
     const bool same = value == each.value && std::signbit(value) == std::signbit(each.value);
     if (same || (std::isnan(value) && std::isnan(each.value))) return each.term;
   }
@@ -114,7 +115,8 @@ void Split(Exact value, std::span<float> terms) {
 }
 
 Exact Join(std::span<const float> terms) {
-  const Exact sum = Sum(terms);
+  const bool is_revealed = terms.size() > 1 && std::isinf(terms[0]) && StandsForExtreme(terms[1]);
+  const Exact sum = is_revealed ? terms[1] : Sum(terms);
   const auto* stand_in = std::ranges::find(kStandIns, sum, &StandIn::term);
   return stand_in == kStandIns.end() ? sum : stand_in->value;
 }
@@ -124,7 +126,10 @@ Exact Join(std::span<const float> terms) {
 void ToTerms(DType dtype, const std::byte* values, std::span<float> terms) {
   const TypeFacts& type = FactsOf(dtype);
   for (std::size_t at = 0; at < terms.size(); at += type.terms, values += type.bytes) {
-    Split(Replaced(Load(dtype, values), kModelsStandIns), terms.subspan(at, type.terms));
+    const Exact value = Load(dtype, values);
+    // A model holds the largest floats as they are. Only an update can't.
+    const bool fits = value != 0 && std::abs(value) <= kLargestFloat;
+    Split(fits ? value : Replaced(value), terms.subspan(at, type.terms));
   }
 }
 
@@ -140,7 +145,14 @@ void RevealStandIns(DType dtype, std::span<float> terms) {
   for (std::size_t at = 0; at < terms.size(); at += count) {
     const std::span<float> value = terms.subspan(at, count);
     const auto* stand_in = std::ranges::find(kStandIns, Sum(value), &StandIn::term);
-    if (stand_in != kStandIns.end()) std::ranges::fill(value, static_cast<float>(stand_in->value));
+    if (stand_in == kStandIns.end()) continue;
+    std::ranges::fill(value, -0.0F);
+    if (std::abs(stand_in->value) == kLargestDouble && count > 1) {
+      value[0] = std::copysign(HUGE_VALF, stand_in->value > 0 ? 1.0F : -1.0F);
+      value[1] = stand_in->term;
+    } else {
+      value[0] = static_cast<float>(stand_in->value);
+    }
   }
 }
 
@@ -159,7 +171,7 @@ void ToSnapshot(DType dtype, const std::byte* values, const std::byte* taken,
     const std::span<float> terms = writes.subspan(at, type.terms);
     Exact value = Load(dtype, values + byte);
     const bool is_taken = std::memcmp(values + byte, taken + byte, type.bytes) == 0;
-    if (is_taken || IsOrdinary(value)) value = Replaced(value, kStandIns);
+    if (is_taken || IsOrdinary(value)) value = Replaced(value);
     if ((is_narrow_float || dtype == DType::kFloat64) && !IsOrdinary(value) && is_taken) {
       std::ranges::fill(terms, 0.0F);
     } else if (!std::isfinite(value)) {

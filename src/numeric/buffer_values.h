@@ -15,7 +15,8 @@ void ToTerms(DType dtype, const std::byte* values, std::span<float> terms);
 // Integers are rounded, and kept within their type.
 void FromTerms(std::span<const float> terms, DType dtype, std::byte* values);
 
-// Puts the values in place of their stand-ins. FromTerms takes the result too.
+// Puts the values in place of their stand-ins. FromTerms takes the result too, so the largest
+// double becomes an infinity that has the stand-in as its second term.
 void RevealStandIns(DType dtype, std::span<float> terms);
 
 // Whether the term stands for a value that has no mean with others, such as an infinity.

@@ -77,6 +77,14 @@ struct JoiningPoint {
   bool operator==(const JoiningPoint&) const = default;
 };
 
+// The newest version in the hub's ledger, which the region may have yet to adopt.
+struct LedgerProgress {
+  std::uint64_t version = 0;
+  Progress progress;
+
+  bool operator==(const LedgerProgress&) const = default;
+};
+
 // What a region must know of the run. The global tier gives it whole, whenever a part has changed.
 struct RunView {
   // The region's books in the ledger: at the start, and again just before Grant.
@@ -94,6 +102,7 @@ struct RunView {
   Intake intake = Intake::kAll;
   // As of the ledger's last entry, which comes before that entry's Judged or Grant.
   std::shared_ptr<const data::Positions> positions;
+  LedgerProgress progress;                                        // The same holds for this.
   std::shared_ptr<const std::vector<proto::DataRecall>> recalls;  // As in proto::Agenda.
   std::shared_ptr<const Quarantines> quarantines;
   std::shared_ptr<const ForeignWork> foreign_work;  // In the version that was adopted last.

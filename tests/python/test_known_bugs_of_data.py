@@ -3,10 +3,8 @@
 from contextlib import suppress
 from itertools import islice
 
-from command import output
 from headwater import Data
 from known_bug import known_bug
-from local_run import step_until
 from tally import StillWaitsError, Tally, after_each_wait
 
 
@@ -37,14 +35,3 @@ def test_a_new_stream_has_the_rows_of_its_functions_new_arguments(plain_run):
         tally.train(islice(tally.site.stream(Data("files", 1), lambda _, x=row: [x] * 8, 1), 1))
     with known_bug("it looks like a new seed for each epoch"):
         assert tally.trained == [0, 1]
-
-
-def test_a_bar_ends_a_file_that_a_site_has_open(plain_run):
-    tally = Tally(plain_run, 2)
-    rows = iter(tally.site.stream(Data("files", 2, block=2), lambda file: [file] * 100, 1))
-    tally.train(islice(rows, 1))
-    output("data", "skip", plain_run.folder, "--samples=0-1")
-    stream = tally.site.batches(Data("files", 2, block=2), 1)
-    step_until(lambda: stream.passes_done == [1], lambda: tally.site.step(0))
-    with known_bug("what a site has taken is still trained"):
-        assert next(rows, None) is None

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from headwater import ArraySite, UnavailableError
 from local_run import PATIENCE_S, LocalRun, step_until
+from tally import Tally
 
 
 def site_after_a_step(run, before_step=lambda: None):
@@ -104,3 +105,11 @@ def test_a_program_ends_with_an_error_if_its_hub_loses_work_that_has_a_receipt(
             run.serve(region)
         _, errors = process.communicate(timeout=PATIENCE_S)
     assert process.returncode == 1 and "its hub restarted" in errors, errors
+
+
+def test_progress_has_every_step_that_leaving_has_confirmed(plain_run):
+    for phase in 1, 2, 3:
+        tally = Tally(plain_run, 2)
+        tally.train([[0]] * 20)
+        tally.site.leave(PATIENCE_S)
+        assert tally.site.progress.steps == tally.site.progress.tokens == 20 * phase

@@ -1,6 +1,6 @@
 """A stream's file is done only once versions hold all of its rows."""
 
-from itertools import islice
+from itertools import islice, repeat
 
 import numpy as np
 import pytest
@@ -117,3 +117,20 @@ def test_a_mixture_of_files_follows_its_weights_whatever_their_length(plain_run,
     tally, sets = Tally(plain_run, 2), [Data("web", 100, weight=3), Data("code", 100)]
     stream = tally.site.stream(sets, lambda file: [file // 100] * steps, 1)
     assert sum(tally.train(islice(stream, 20 * steps))) == 5 * steps
+
+
+@pytest.mark.parametrize("by_index", [True, False])
+def test_a_bar_ends_a_file_that_a_site_has_open(plain_run, by_index):
+    def read(file):
+        return [1] * 4 if file else repeat(0)
+
+    tally, files = Tally(plain_run, 2), Data("files", 2, block=2)
+    rows = iter(stream := tally.site.stream(files, read, 1))
+    step_until(lambda: tally.site.progress.steps, lambda: tally.train(islice(rows, 1)))
+    versions = "--from=1", f"--to={tally.site.version.number}"
+    output("data", "skip", plain_run.folder, *(["--samples=0"] if by_index else versions))
+    step_until(lambda: 1 in tally.trained, lambda: tally.train(islice(rows, 1)))
+    tally.train(islice(rows, 9))
+    assert tally.trained[-4:] == [1] * 4
+    assert stream.passes_done == [1]
+    assert not objects("data", plain_run.folder)[0]["failed_samples"]

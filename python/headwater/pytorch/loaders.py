@@ -11,7 +11,7 @@ from torch.utils.data import BatchSampler, DataLoader, IterableDataset, Sequenti
 
 from headwater.content import Content, digest_in_worker, digest_of_rows
 from headwater.data import Data
-from headwater.errors import HeadwaterError
+from headwater.errors import HeadwaterError, RefusedError
 from headwater.events import say
 from headwater.files import Files
 from headwater.likeness import Likeness
@@ -162,8 +162,8 @@ class LeasedLoader:
         if given and given.size != files.count:
             raise HeadwaterError(f"the stream has {files.count} files, not {given.size}")
         if given:
-            outline = given.content or given.name.encode(errors="replace")
-            data = dataclasses.replace(given, likeness=Likeness(outline, ()))
+            named = Likeness(given.content or given.name.encode(errors="replace"), ())
+            data = given if given.likeness.outline else dataclasses.replace(given, likeness=named)
         elif files.count < FEWEST_FILES:
             raise HeadwaterError(f"the stream has fewer than {FEWEST_FILES} files")
         else:
@@ -177,8 +177,11 @@ class LeasedLoader:
 
     def _is_of_format_4(self, data: Data) -> bool:
         """The run goes on handing such a set out, or its done files would be trained again."""
-        with closing(Supply(self._site, data, 1, alone=True)) as supply:
-            return not supply.has_likeness
+        try:
+            with closing(Supply(self._site, data, 1, alone=True, only_if_known=True)) as supply:
+                return not supply.has_likeness
+        except RefusedError:
+            return False
 
     def _lease_files(self, data: Data) -> None:
         stream, workers = self._loader.dataset, self._loader.num_workers

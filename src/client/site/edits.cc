@@ -33,6 +33,8 @@ constexpr int kMostWaitedSteps = 8;
 constexpr int kMostUnexplainedLoads = 2;
 constexpr std::uint64_t kMostLoadsWithNoStep = 8;
 
+constexpr const char* kOnAnotherRank = "a parameter on another rank";
+
 double FiniteOrZero(double size) { return std::isfinite(size) ? size : 0; }
 
 Error Invalid(std::string message) { return {ErrorCode::kInvalid, std::move(message)}; }
@@ -295,6 +297,11 @@ Result<Edits::Verdict> Edits::Settle(const Undone& undone, bool run_is_new) {
   const std::string name = NameIn(undone.step);
   if (undone.is_first && run_is_new) return LoadedIntoNewRun(name);
   if (!undone.is_first && undone.step.change == Change::kPart) {
+    if (name == kOnAnotherRank) {
+      return Invalid(
+          "a parameter on another rank was changed outside an optimizer step, by more than the run "
+          "can take. That rank's error names it, and says what to do");
+    }
     return Invalid(fmt::format(
         "'{0}' was changed outside an optimizer step, by more than the run can take. Prune or "
         "reset a layer before headwater.join, in a new run. If the edit is a part of training, as "
@@ -326,7 +333,7 @@ std::string Edits::NameIn(const Step& step) const {
   for (std::size_t index = 0; index < step.undone.size(); ++index) {
     if (step.undone[index] > 0) return tensors_[index].name;
   }
-  return "a parameter on another rank";
+  return kOnAnotherRank;
 }
 
 }  // namespace headwater

@@ -104,6 +104,7 @@ class KeepingSite final : public Site {
   [[nodiscard]] Fingerprints constants() const override { return site_->constants(); }
   [[nodiscard]] Version version() const override { return site_->version(); }
   [[nodiscard]] Progress progress() const override { return site_->progress(); }
+  [[nodiscard]] Progress newest_progress() const override { return site_->newest_progress(); }
   [[nodiscard]] bool run_is_new() const override { return site_->run_is_new(); }
   [[nodiscard]] double busy_share() const override { return site_->busy_share(); }
 

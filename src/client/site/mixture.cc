@@ -85,7 +85,8 @@ Result<Mixture> Mixture::Open(const DataOptions& options, Stock& stock) {
     mixture.parts_.push_back({spec->key(), spec->passes(), set.weights});
     specs.push_back(*spec);
   }
-  for (const proto::DataSet& spec : specs) stock.Open(spec);
+  for (const proto::DataSet& spec : specs) stock.Open(spec, options.only_if_known);
+  mixture.asked_ = std::move(specs);
   return mixture;
 }
 
@@ -155,9 +156,17 @@ bool Mixture::Covers(const Stock& stock, const std::vector<Quota>& quotas) const
 
 Result<bool> Mixture::IsReady(Stock& stock, double steps) {
   Adopt(stock);
-  for (const Part& part : parts_) {
-    const std::string& refusal = stock.terms(part.key).refusal();
-    if (!refusal.empty()) return Error{ErrorCode::kRefused, refusal};
+  for (std::size_t at = 0; at < parts_.size(); ++at) {
+    const proto::DataTerms& terms = stock.terms(parts_[at].key);
+    if (!terms.refusal().empty()) return Error{ErrorCode::kRefused, terms.refusal()};
+    const proto::DataSet& own = asked_[at];
+    if (own.outline() != 0 && terms.set().outline() != 0 && !data::AreAlike(own, terms.set())) {
+      return Error{ErrorCode::kRefused,
+                   fmt::format("the run has the data of {:?}, but numbers it in another way, so "
+                               "some would be trained twice and some never. If it is a shuffled "
+                               "stream, give its files the names that they have at the other sites",
+                               own.name())};
+    }
   }
   return Covers(stock, Plan(stock, steps));
 }

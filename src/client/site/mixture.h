@@ -46,6 +46,7 @@ class Mixture {
   std::uint64_t batch_ = 0;
   std::uint64_t least_ = 0;
   std::vector<Part> parts_;
+  std::vector<proto::DataSet> asked_;  // One for each part, which may have taken up another since.
   // The batches that may still be unused, with what each added to every part's `owed`.
   std::map<std::uint64_t, std::vector<double>> taken_;
   bool closed_ = false;

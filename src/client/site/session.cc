@@ -244,6 +244,18 @@ void Session::TakeReceipt(const proto::Receipt& receipt) {
   lineage_.OnReceipt(receipt);
 }
 
+void Session::OnJudged(const proto::Judged& judged) {
+  if (judged.version() > furthest_.version()) furthest_ = judged;
+  fates_.OnJudged(judged);
+}
+
+void Session::OnPast(const proto::Past& past) {
+  for (const proto::Past::Updates& updates : past.updates()) {
+    if (updates.judged().version() > furthest_.version()) furthest_ = updates.judged();
+  }
+  fates_.OnPast(past);
+}
+
 std::vector<Fates::News> Session::TakeNews() {
   std::vector<Fates::News> news = fates_.TakeNews();
   for (const Fates::News& each : news) {
@@ -289,6 +301,17 @@ Progress Session::progress() const {
   Progress progress = held_ ? FromProto(held_->progress()) : Progress{};
   progress.restore = shown_restore_;
   return progress;
+}
+
+Progress Session::newest_progress() const {
+  // A restore shows only with its model.
+  if (!held_ || furthest_.version() <= held_->version().number() ||
+      furthest_.progress().restored_at() != held_->progress().restored_at()) {
+    return progress();
+  }
+  Progress newest = FromProto(furthest_.progress());
+  newest.restore = shown_restore_;
+  return newest;
 }
 
 }  // namespace headwater

@@ -76,8 +76,8 @@ class Session {
   Result<bool> OnCredit(const proto::Credit& credit);
 
   Status OnReceipt(const proto::Receipt& receipt);
-  void OnJudged(const proto::Judged& judged) { fates_.OnJudged(judged); }
-  void OnPast(const proto::Past& past) { fates_.OnPast(past); }
+  void OnJudged(const proto::Judged& judged);
+  void OnPast(const proto::Past& past);
   // Returns whether it has forgotten the version that it was refused for.
   bool OnRefusal(const proto::Refusal& refusal);
   // Each receipt and each fate comes once.
@@ -114,6 +114,7 @@ class Session {
   [[nodiscard]] std::uint32_t model_bits() const { return model_bits_; }
   [[nodiscard]] Version version() const { return newest_.value_or(Version{}); }
   [[nodiscard]] Progress progress() const;
+  [[nodiscard]] Progress newest_progress() const;
   [[nodiscard]] bool run_is_new() const {
     return !run_has_begun_ && (!newest_ || newest_->number == 0);
   }
@@ -129,6 +130,7 @@ class Session {
   std::set<std::string> own_constants_;
   std::optional<Version> newest_;
   std::optional<proto::ModelLabel> held_;
+  proto::Judged furthest_;  // The verdict that came with the newest version.
   proto::ModelSpec runs_model_;
 
   bool connected_ = false;

@@ -262,6 +262,7 @@ class TrainingSite final : public Site {
     if (std::exchange(leaving_, true)) return HandIn(within);
     const Status status = HandIn(within);
     exchange_->Stop();
+    has_left_ = true;
     return left_.emplace(Outcome().value_or(status));
   }
 
@@ -274,7 +275,12 @@ class TrainingSite final : public Site {
   }
 
   [[nodiscard]] Progress progress() const override {
+    if (has_left_) return newest_progress();
     return exchange_->With([](const View& view) { return view.session.progress(); });
+  }
+
+  [[nodiscard]] Progress newest_progress() const override {
+    return exchange_->With([](const View& view) { return view.session.newest_progress(); });
   }
 
   [[nodiscard]] bool run_is_new() const override {
@@ -417,7 +423,8 @@ class TrainingSite final : public Site {
   std::list<SiteSampler> samplers_;
   const pid_t process_ = ::getpid();
   bool leaving_ = false;
-  std::optional<Status> left_;  // What Leave said.
+  std::optional<Status> left_;          // What Leave said.
+  std::atomic<bool> has_left_ = false;  // For other threads.
 
   Work work_;
   Status dropped_;  // Why steps that came after the newest update will be in none.

@@ -75,6 +75,10 @@ class SiteSampler final : public Sampler {
     });
   }
 
+  [[nodiscard]] bool is_barred(std::uint64_t batch) const override {
+    return exchange_.WithStock([batch](Stock& stock, double) { return stock.IsBarred(batch); });
+  }
+
  private:
   Exchange& exchange_;
   std::mutex taking_;  // A large Take lets go of the session's lock.

@@ -38,16 +38,21 @@ void Stock::Set::Sort() {
 
 void Stock::Set::PutFirst(std::span<const data::Span> places) {
   if (openings == 0 || places.empty()) return;
-  unused.insert(unused.begin(), places.begin(), places.end());
+  data::Spans kept;
+  for (const data::Span& span : places)
+    std::ranges::copy(data::Ranges(span).Without(barred_places), std::back_inserter(kept));
+  unused.insert(unused.begin(), kept.begin(), kept.end());
   Sort();
 }
 
-void Stock::Open(const proto::DataSet& asked) {
+void Stock::Open(const proto::DataSet& asked, bool only_if_known) {
   const auto [entry, is_new] = sets_.try_emplace(asked.key());
   Set& set = entry->second;
   if (is_new)
     set.next_repeat = data::kOutside + SeedOf({seed_, asked.key()}) % (data::kOutside / 2);
   if (asked.passes() > set.asked.passes()) set.asked = asked;
+  if (set.only_if_known && !only_if_known) set.terms.clear_refusal();
+  set.only_if_known = only_if_known && (set.only_if_known || set.openings == 0);
   ++set.openings;
   hurries_ = true;
 }
@@ -183,6 +188,21 @@ void Stock::GiveBack(std::uint64_t batch) {
 
 void Stock::Doubt(std::uint64_t batch) {
   if (has_batch(batch)) data::Add(batches_[batch].places, doubted_);
+}
+
+bool Stock::IsBarred(std::uint64_t batch) const {
+  if (!has_batch(batch)) return false;
+  for (const auto& [key, spans] : batches_.at(batch).places) {
+    const Set& set = sets_.at(key);
+    const data::Order order(set.terms.set());
+    for (const data::Span& span : spans) {
+      for (std::uint64_t place = span.first; place < span.end; ++place) {
+        if (!set.barred_places.Has(place) && !set.barred_samples->Has(order.SampleAt(place)))
+          return false;
+      }
+    }
+  }
+  return true;
 }
 
 void Stock::Fail(const data::Places& places) {
@@ -349,6 +369,7 @@ void Stock::OnAllotment(const proto::DataAllotment& allotment) {
     set.terms = allotment.terms();
     if (!data::CheckSet(set.terms.set()).ok()) set.terms.clear_set();
     set.barred_samples = std::make_shared<data::Ranges>(set.terms.barred_samples());
+    set.barred_places = data::Ranges(set.terms.barred_places());
   }
   set.cut_off = allotment.cut_off();
   const data::Ranges revoked(allotment.revoked());
@@ -396,6 +417,7 @@ proto::DataClaim::Set Stock::ClaimOn(std::uint64_t key, const data::Spans& used)
   const double part = std::ceil(set.share * static_cast<double>(batch));
   claimed.set_batch(std::min(batch, static_cast<std::uint64_t>(part) + 1));
   claimed.set_asks(set.asks);
+  claimed.set_only_if_known(set.only_if_known);
   return claimed;
 }
 

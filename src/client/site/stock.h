@@ -38,7 +38,7 @@ class Stock {
   explicit Stock(std::uint64_t seed) : seed_(seed) {}
 
   // Each Open needs a Close. The other calls take the key of a set that has been opened.
-  void Open(const proto::DataSet& asked);
+  void Open(const proto::DataSet& asked, bool only_if_known = false);
   void Close(std::uint64_t key);
   // Nothing more will be trained.
   void CloseAll();
@@ -64,6 +64,7 @@ class Stock {
   void PassOver(std::uint64_t batch);
   void GiveBack(std::uint64_t batch);
   void Doubt(std::uint64_t batch);
+  [[nodiscard]] bool IsBarred(std::uint64_t batch) const;
   std::vector<std::string> TakeWarnings() { return std::exchange(warnings_, {}); }
   [[nodiscard]] bool has_batch(std::uint64_t batch) const { return batches_.contains(batch); }
 
@@ -93,8 +94,10 @@ class Stock {
   struct Set {
     proto::DataSet asked;
     int openings = 0;
+    bool only_if_known = false;
     proto::DataTerms terms;
     std::shared_ptr<const data::Ranges> barred_samples = std::make_shared<data::Ranges>();
+    data::Ranges barred_places;
     bool cut_off = false;
     data::Spans unused;   // Earlier passes come first, and then what came first.
     data::Ranges barred;  // These two are as in proto::DataClaim.

@@ -106,7 +106,9 @@ std::string Weights::NameWhatWasNotFinite() const {
   const std::optional<std::uint64_t> at = arithmetic_->not_finite_at();
   const std::optional<std::size_t> index = at ? packing_.TensorAt(*at) : std::nullopt;
   if (!index) return {};
-  return fmt::format("; tensor \"{}\" isn't finite", layout_.tensors()[*index].name);
+  const TensorSpec& tensor = layout_.tensors()[*index];
+  return fmt::format("; tensor \"{}\" isn't finite{}", tensor.name,
+                     tensor.dtype == DType::kFloat64 ? ", or is beyond the range of fp32" : "");
 }
 
 void Weights::Queue(std::shared_ptr<CodedVector> change, std::uint64_t settled) {

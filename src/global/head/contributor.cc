@@ -122,6 +122,7 @@ void Contributor::TellRegion() {
   run_.missed_outage = long_work_.missed_outage();
   run_.intake = situation_.intake;
   run_.positions = data_.Positions();
+  run_.progress = {ledger.version().value_or(0), ledger.progress()};
   if (run_ != told_) region_.SetRun(told_ = run_);
 }
 

@@ -4,6 +4,8 @@
 #include <string>
 #include <utility>
 
+#include "base/convert.h"
+
 namespace headwater::regional {
 
 void Mail::OnGranted(std::uint64_t incarnation) {
@@ -20,7 +22,14 @@ void Mail::OnJudged(const proto::Judgement& judgement) {
 
 void Mail::SendReceipts(const RankEntry& rank) {
   const bool has_peers = roster_.places().at(rank.connection).site->complete();
+  const auto stamp = [this](proto::Judged& judged) {
+    judged.set_version(progress_.version);
+    *judged.mutable_progress() = ToProto(progress_.progress);
+  };
   for (proto::ToSite& message : book_.TakeDue(rank.hello, books_, has_peers)) {
+    if (message.has_judged()) stamp(*message.mutable_judged());
+    if (message.past().updates_size() > 0)
+      stamp(*message.mutable_past()->mutable_updates(0)->mutable_judged());
     driver_.Send(rank.connection, std::move(message));
   }
 }

@@ -6,6 +6,7 @@
 #include "region/head/region_driver.h"
 #include "region/head/roster.h"
 #include "region/head/site_log.h"
+#include "region/regional_tier.h"
 #include "work/books.h"
 
 namespace headwater::regional {
@@ -16,6 +17,7 @@ class Mail {
       : driver_(driver), roster_(roster), log_(log), book_(self) {}
 
   void SetBooks(const Books& books) { books_ = books; }
+  void SetProgress(const LedgerProgress& progress) { progress_ = progress; }
   void OnGranted(std::uint64_t incarnation);
   void OnJudged(const proto::Judgement& judgement);
   // The model of `round` is the first to account for this update. Send the receipts afterwards.
@@ -37,6 +39,7 @@ class Mail {
   SiteLog& log_;
   ReceiptBook book_;
   Books books_;
+  LedgerProgress progress_;
 };
 
 }  // namespace headwater::regional

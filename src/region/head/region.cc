@@ -76,6 +76,7 @@ void Region::SetRun(const RunView& run, Instant now) {
   if (run.quarantines != last.quarantines) ward_.SetLedger(run.quarantines);
   if (run.foreign_work != last.foreign_work) ward_.Hear(*run.foreign_work);
   mail_.book().NoteIncarnation(run.incarnation);
+  mail_.SetProgress(run.progress);
   model_.SetNewest(run.newest);
   model_.SetMissedOutage(run.missed_outage);
   if (run.intake != last.intake) {

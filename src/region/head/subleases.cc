@@ -78,6 +78,14 @@ void Subleases::Advance(bool granted, Duration round, Instant time) {
   demand.set_patience_s(static_cast<std::uint32_t>(ToSeconds(holders_.patience())));
   for (auto& [key, of_set] : parties) {
     const std::optional<std::uint32_t> number = positions.NumberOf(key);
+    if (!number && std::ranges::all_of(of_set, [](const Party& party) {
+          return party.holding->claim.only_if_known();
+        })) {
+      proto::DataTerms terms;
+      terms.set_refusal("the run has no such data set");
+      Tell(key, terms.SerializeAsString(), of_set);
+      continue;
+    }
     const auto most = std::ranges::max_element(
         of_set, {}, [](const Party& party) { return party.holding->claim.set().passes(); });
     if (most != of_set.end() && (!number || most->holding->claim.set().passes() >
@@ -230,6 +238,7 @@ const std::string& Subleases::TermsOf(std::uint32_t number, bool retries) {
   terms.set_passes_done(set.PassesDone());
   terms.set_ending(set.free.empty());
   *terms.mutable_barred_samples() = data::Encode(set.barred_samples);
+  *terms.mutable_barred_places() = data::Encode(set.barred_places);
   terms.set_is_over(set.PassesOver() == set.spec.passes() && !retries);
   terms.set_has_namesake(known.has_namesake);
   known = {known.has_namesake, run_.positions->index(), retries, terms.SerializeAsString()};

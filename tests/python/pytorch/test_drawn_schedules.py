@@ -253,5 +253,13 @@ def test_a_fast_site_does_not_end_before_the_run():
     clock, own = Clock(Reading(0, 0, 0), 0), 0
     while clock.read(Reading(own // 120 * 12, own, own // 120 * 120)) < 200:
         own += 1
-    with known_bug("a clock may be a version ahead"):
-        assert own // 10 >= 200
+    assert own // 10 >= 200
+
+
+def test_a_site_that_is_hardly_faster_does_not_end_before_the_run():
+    """It gains four steps on the run in all, which is less than a version has."""
+    clock, run = Clock(Reading(0, 0, 0), 0), 0
+    while clock.read(Reading(run // 12 * 12, run * 1.02, run // 12 * 12 * 1.02)) < 200:
+        run += 1
+    with known_bug("so small a lead looks like late news of a version"):
+        assert run >= 200

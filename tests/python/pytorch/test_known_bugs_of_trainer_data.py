@@ -1,12 +1,14 @@
 """Open bugs of a Trainer that takes the run's data."""
 
 import sys
+from contextlib import nullcontext
 from pathlib import Path
 
+import pytest
 from command import objects
 from headwater import Data
 from known_bug import known_bug
-from local_run import output_of
+from local_run import PATIENCE_S, output_of
 from test_trainer import Job
 
 PACKS_LARGE_FILES = """
@@ -36,7 +38,9 @@ def stream_of(names):
     return datasets.IterableDataset.from_generator(rows_in, gen_kwargs=given).shuffle(seed=1)
 """
 RENAMES = """
-print(len({tuple(StreamFiles(stream_of(x)).order) for x in (range(32), range(32, 0, -1))}))
+with headwater.join(torch.nn.Linear(2, 2)) as site, contextlib.ExitStack() as undo:
+    for names in range(32), range(32, 0, -1):
+        LeasedLoader(site, torch.utils.data.DataLoader(stream_of(names)), DATA, undo)
 """
 DROPS_TAILS = """
 stream = stream_of(range(32)).map(dict, batched=True, batch_size=1, drop_last_batch=True)
@@ -45,21 +49,26 @@ with headwater.join(torch.nn.Linear(2, 2)) as site, contextlib.ExitStack() as un
 """
 
 
+def start_with_datasets(run, program):
+    return run.python("-c", program, python=Path(sys.prefix, "titan/bin/python"))
+
+
 def with_datasets(run, program):
-    return output_of(run.python("-c", program, python=Path(sys.prefix, "titan/bin/python")))
+    return output_of(start_with_datasets(run, program))
 
 
-def test_copies_with_unrelated_names_have_one_numbering(run):
-    numberings = int(with_datasets(run, SMALL_FILES + RENAMES).split()[-1])
-    with known_bug("files are numbered by their names"):
-        assert numberings == 1
+@pytest.mark.parametrize("data", ["None", "headwater.Data('named', 32)"])
+def test_a_copy_whose_files_sort_in_another_order_is_refused(run, data):
+    program = SMALL_FILES + RENAMES.replace("DATA", data)
+    told = start_with_datasets(run, program).communicate(timeout=2 * PATIENCE_S)[1]
+    assert "Traceback" not in told or "RefusedError" in told, told
+    with known_bug("a named set isn't read") if "named" in data else nullcontext():
+        assert "numbers it in another way" in told
 
 
 def test_a_stream_that_is_left_to_the_trainer_makes_no_set(run):
     with_datasets(run, SMALL_FILES + DROPS_TAILS)
-    sets = objects("data", run.folder)
-    with known_bug("a site can ask for a set only by opening it"):
-        assert not sets
+    assert not objects("data", run.folder)
 
 
 def test_a_trainer_that_asks_for_a_single_pass_ends_with_it(plain_run):

@@ -131,8 +131,7 @@ def test_a_pipeline_with_a_frozen_stage_joins(run):
 def test_the_advice_after_another_ranks_edit_has_no_made_up_name(run):
     told = output_of(torchrun(run, 2, "none", "prune-apart"))
     assert "changed outside" in told
-    with known_bug("only the rank with the edit knows the name"):
-        assert "buffers=['a parameter on another rank']" not in told
+    assert "buffers=['a parameter on another rank']" not in told
 
 
 def test_ranks_with_different_plain_tensors_are_stopped(run):
