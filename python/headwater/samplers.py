@@ -1,5 +1,6 @@
 """What a loop iterates over to get its part of the run's data."""
 
+import weakref
 from collections.abc import Iterator
 from typing import Generic, TypeVar
 
@@ -9,6 +10,10 @@ from headwater.supply import Supply
 
 Row = TypeVar("Row")
 Part = tuple[int, int]  # Of a site's batch: which one, and of how many.
+
+
+class Reader:
+    """Lives as long as the generator that holds it."""
 
 
 class Sampler:
@@ -52,6 +57,8 @@ class Sampler:
             begun[self._supply] = self._supply.begin_iteration()
         number = begun[self._supply]
         follow_prefetchers(self._supply)
+        reader = loader or Reader()  # A loader may outlive its sampler's iteration.
+        self._supply.has_reader = weakref.ref(reader)
         while number == self._supply.iteration:
             yield
         raise self._supply.ended()

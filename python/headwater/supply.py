@@ -32,6 +32,8 @@ ENDING_POLL_S = 0.02
 
 # The site's steps when it last left an iteration over the set with batches, but without a step.
 _left_at: "WeakKeyDictionary[Site, dict[Identity, int]]" = WeakKeyDictionary()
+# The sets whose last iteration was only a look, which was taken back. See `leave_step`.
+_looked_at: "WeakKeyDictionary[Site, set[Identity]]" = WeakKeyDictionary()
 
 
 class Broadcast(Protocol):
@@ -99,6 +101,7 @@ class Supply:
         self.held_back: Callable[[], int] = int
         self._unreached: list[Taken] = []  # Those at the last step.
         self.iteration = 0  # The number of the only one that may take batches.
+        self.has_reader: Callable[[], object] = lambda: True  # The loop still has that iteration.
         self._has_stepped = self._has_run_out = False  # In that iteration.
         # How many batches the loop had left after a skip, which it may yet call give_back for.
         self._left_by_skip: int | None = None
@@ -190,9 +193,28 @@ class Supply:
                 self._ahead.remove(taken)
                 self._pass_over(taken)
 
+    def leave_step(self) -> None:
+        """A step has come with other batches too. It may lack those of an iteration that the loop
+        has left, so they come again, as repeats.
+
+        A loop may also begin an iteration for each batch that it trains. It would get that batch
+        for ever, so of the iterations that had no step, only the first in a row is doubted.
+        """
+        with self._lock:
+            looked_at, identity = _looked_at.setdefault(self.site, set()), self._identities[0]
+            is_whole = self._has_run_out and not self._ahead
+            if self.per_step or self._trained or is_whole or self.has_reader():
+                return
+            if self._has_stepped or identity not in looked_at:
+                if not self._has_stepped:
+                    looked_at.add(identity)
+                self._take_back(heir=self)
+
     def on_training(self, steps: int) -> None:
         """An optimizer has stepped. So many steps have yet to be counted, with that one."""
         with self._lock:
+            if self.is_in_step() and self.has_reader():
+                _looked_at.get(self.site, set()).discard(self._identities[0])
             self._has_stepped = True
             self._trained = self._reached(steps * self.per_step)
 

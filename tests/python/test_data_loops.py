@@ -36,6 +36,49 @@ def test_epochs_that_break_before_the_step_lose_and_repeat_nothing(plain_run, ma
     assert batches.passes_done == [1]
 
 
+@pytest.mark.parametrize("is_stream", [False, True])
+@pytest.mark.parametrize("seed", range(3))
+def test_breaks_and_looks_lose_nothing_if_the_next_step_is_on_another_set(
+    plain_run, is_stream, seed
+):
+    def open_set(name):
+        if is_stream:
+            return tally.site.stream(Data(name, ROWS // FILE_ROWS), rows_of, 4)
+        return tally.site.batches(Data(name, ROWS), 4)
+
+    random, tally, trained = Random(seed), Tally(plain_run, ROWS), {"a": [], "b": []}
+    sets = {name: open_set(name) for name in trained}
+    while any(each.remain() for each in sets.values()):
+        for name, other in "ab", "ba":
+            if random.random() < 0.3:
+                next(iter(sets[other]), None)
+            for steps, batch in enumerate(sets[name]):
+                if steps and random.random() < 0.3:
+                    break
+                trained[name] += tally.train([batch])[-len(batch) :]
+    for number, rows in enumerate(trained.values()):
+        check_ledger(plain_run.folder, rows, number)
+
+
+def test_a_loop_may_begin_an_iteration_for_each_batch_of_a_second_set(plain_run):
+    tally = Tally(plain_run, 120)
+    replay, replayed = tally.site.batches(Data("replay", 400), 4), []
+    for batch in batches_of(tally):
+        replayed += next(iter(replay))
+        tally.train([batch])
+    assert len({*replayed}) == 116  # The first might have been a look.
+
+
+def test_a_second_look_in_a_row_at_another_set_trains_nothing(plain_run):
+    tally = Tally(plain_run, 120)
+    other, looks = tally.site.batches(Data("other", 400), 4), []
+    for batch in islice(batches_of(tally), 3):
+        looks.append(next(iter(other)))
+        tally.train([batch])
+    with known_bug("a loop that trains those batches makes the same calls"):
+        assert looks[2] == looks[0]
+
+
 @pytest.mark.parametrize("make", [batches_of, stream_of])
 def test_gradients_that_are_kept_across_a_break_make_recorded_repeats(plain_run, make):
     tally, held = Tally(plain_run, 120), []

@@ -1,5 +1,7 @@
 """A sample that sites give up on is listed as failed, and its pass is done only without it."""
 
+import time
+
 import numpy as np
 import pytest
 from command import objects, output
@@ -53,6 +55,19 @@ def test_a_sample_that_always_gives_nan_is_named_and_holds_back_no_other(plain_r
         tally.site.step(len(batch))
     assert failed_in(plain_run) == [7]
     assert np.flatnonzero(plain_run.exported()["counts"] == 0).tolist() == [7]
+
+
+@pytest.mark.parametrize(("at_once", "bad"), [(1, 24), (4, 27), (3, 95)])
+def test_a_row_that_always_gives_nan_makes_only_its_own_file_fail(plain_run, at_once, bad):
+    tally, files = Tally(plain_run, 96), np.arange(96).reshape(8, 12).tolist()
+    stream = tally.site.stream(Data("files", 8, block=8), files.__getitem__, 4, at_once=at_once)
+    for rows in stream:
+        tally.site.before_update()
+        tally.counts[rows] += np.nan if bad in rows else 1
+        tally.site.step(len(rows))
+        time.sleep(0.01)
+    assert failed_in(plain_run) == [bad // 12]
+    assert {*np.flatnonzero(plain_run.exported()["counts"] == 0)} <= {*files[bad // 12]}
 
 
 def test_rows_that_are_skipped_twice_make_their_file_fail(plain_run):

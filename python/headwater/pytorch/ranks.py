@@ -1,5 +1,6 @@
 """How the processes of a site stay in step."""
 
+import weakref
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import timedelta
@@ -46,6 +47,7 @@ class Ranks:
         self._group = group if self.count > 1 else None
         self._members = dist.get_process_group_ranks(self._group) if self._group else []
         self._made: dict[Group, timedelta] = {}  # Each with its timeout.
+        self._lent: dict[Group, weakref.ref[Broadcast]] = {}
         self._is_patient = False
         # Plans are agreed on the CPU, so that no rank has to wait for its device.
         self._control = self._group and self._new_group(tuple(range(self.count)), "gloo")
@@ -74,12 +76,14 @@ class Ranks:
         """For `any_thread` it has a group of its own, so that it may come during a vote."""
         if not self._control:
             return None
-        group = self._new_group(tuple(range(self.count)), "gloo") if any_thread else self._control
+        group = self._unused_group() if any_thread else self._control
 
         def tell(numbers: Numbers, is_patient: bool = False) -> None:
             self._set_timeout([group], is_patient)
             dist.broadcast(torch.from_numpy(numbers), group_src=0, group=group)
 
+        if any_thread:
+            self._lent[group] = weakref.ref(tell)
         return tell
 
     def gather(self, thing: Thing) -> list[Thing]:
@@ -141,6 +145,12 @@ class Ranks:
             if len(ranks) > 1
         }
         return {ranks: group for ranks, group in groups.items() if self.rank in ranks and group}
+
+    def _unused_group(self) -> Group:
+        """Each costs sockets and threads, so one that no rank uses any more is taken again."""
+        of_ranks = self.gather([user() is None for user in self._lent.values()])
+        unused = [group for group, *flags in zip(self._lent, *of_ranks, strict=True) if all(flags)]
+        return unused[0] if unused else self._new_group(tuple(range(self.count)), "gloo")
 
     def _new_group(self, ranks: Members, backend: str) -> Group:
         members = [self._members[rank] for rank in ranks]

@@ -14,7 +14,6 @@ import torch
 import torch.distributed as dist
 from torch import nn
 from torch.cuda import is_current_stream_capturing
-from torch.distributed.fsdp import FSDPModule
 from torch.distributed.tensor import DTensor
 from torch.optim import Optimizer
 
@@ -27,6 +26,7 @@ from headwater.pytorch.decay import Decay, DecayOption, Formulas, Rounding
 from headwater.pytorch.deepspeed import Zero, is_engine, untied_places
 from headwater.pytorch.edits import Edits
 from headwater.pytorch.following import Following
+from headwater.pytorch.gathered import reshard
 from headwater.pytorch.holdings import clear_padding, deal, fill_copies, spread
 from headwater.pytorch.inputs import Inputs
 from headwater.pytorch.lingering import Lingering
@@ -443,7 +443,6 @@ class TorchSite(Site):
             # The merge would overwrite a clamp, or weights that the loop has swapped in.
             may_merge = may_merge and not any(map(self._differs_from_copy, self._edits.parameters))
             if not self._ranks.most(not may_merge):
-                _reshard(self._inventory.model)
                 self._carry_out_alone(Plan(merge=True, seal=False, refused_update=0))
             self._make_empty_step(may_seal=False)
 
@@ -467,6 +466,8 @@ class TorchSite(Site):
         self._carry_out_alone(plan)
 
     def _carry_out_alone(self, plan: Plan) -> None:
+        if plan.writes:
+            reshard(self._inventory.model)
         self._count_empty_step()
         self._carry_out(0, plan)
         if plan.writes:  # No optimizer's step will gather the other ranks' ranges.
@@ -682,13 +683,6 @@ class TorchSite(Site):
             raise
 
 
-def _reshard(model: nn.Module) -> None:
-    """A forward pass may have left gathered copies in it."""
-    for module in model.modules():
-        if isinstance(module, FSDPModule):
-            module.reshard()
-
-
 def _is_audited(step: int) -> bool:
     return step.bit_count() == 1 or step % 256 == 0
 
@@ -761,7 +755,7 @@ def join(
     given = [optimizer] if not isinstance(optimizer, list | tuple) else list(optimizer)
     if not given:
         raise HeadwaterError("an empty list of optimizers holds none of this model's parameters")
-    _reshard(model)
+    reshard(model)
     zero = Zero(model, [each for each in given if each is not None])
     places = {**untied_places(model), **(places or {})}
     masters = {**zero.masters, **(masters or {})}

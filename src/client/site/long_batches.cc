@@ -51,9 +51,14 @@ void LongBatches::OnSeal(std::uint64_t update, data::Trained& work) {
   }
 }
 
-void LongBatches::OnSpoiled(std::uint64_t update) {
-  for (auto& [id, batch] : batches_) batch.is_spoiled |= batch.unjudged.Has(update);
+data::Places LongBatches::OnSpoiled(std::uint64_t update) {
+  data::Places places;
+  for (auto& [id, batch] : batches_) {
+    if (batch.unjudged.Has(update) && !std::exchange(batch.is_spoiled, true))
+      data::Add(batch.places, places);
+  }
   OnFate({update, update + 1}, /*applied=*/false);
+  return places;
 }
 
 void LongBatches::OnFate(data::Span updates, bool applied) {
@@ -75,6 +80,10 @@ bool LongBatches::AwaitsVerdicts() const {
   });
 }
 
+bool LongBatches::HasSpoiled() const {
+  return std::ranges::any_of(batches_, [](const auto& each) { return each.second.is_spoiled; });
+}
+
 void LongBatches::AddHeld(data::Places& places) const {
   for (const auto& [id, batch] : batches_) data::Add(batch.places, places);
 }
@@ -85,10 +94,8 @@ bool LongBatches::Has(Stage stage) const {
 }
 
 void LongBatches::DropLost() {
-  std::erase_if(batches_, [this](const auto& each) {
-    const bool is_dropped = each.second.is_lost && each.second.stage == Stage::kEnded;
-    if (is_dropped && each.second.is_spoiled) spoiled_.push_back(each.second.places);
-    return is_dropped;
+  std::erase_if(batches_, [](const auto& each) {
+    return each.second.is_lost && each.second.stage == Stage::kEnded;
   });
 }
 

@@ -5,8 +5,6 @@
 
 #include <cstdint>
 #include <map>
-#include <utility>
-#include <vector>
 
 #include "data/trained.h"
 
@@ -26,19 +24,20 @@ class LongBatches {
   // A restore drops work too, and may have undone parts that were applied.
   void OnWorkDropped();
   void OnSeal(std::uint64_t update, data::Trained& work);
-  void OnSpoiled(std::uint64_t update);
+  // Returns the places of those that had a part in it.
+  data::Places OnSpoiled(std::uint64_t update);
   void OnFate(data::Span updates, bool applied);
   // The loop has no batch left, and the data has run out. Gives up those that no update will
   // follow.
   void OnEnding();
-  // Those that have ended, and had a part in a spoiled update.
-  std::vector<data::Places> TakeSpoiled() { return std::exchange(spoiled_, {}); }
 
   [[nodiscard]] bool has(std::uint64_t batch) const { return batches_.contains(batch); }
   // Whether an update that is sealed with the next step can't name all that have ended.
   [[nodiscard]] bool AwaitsVerdicts() const;
   // Whether the open work ends with a part of one.
   [[nodiscard]] bool IsInLastStep() const { return in_newest_step_ || Has(Stage::kInLastStep); }
+  // Whether one that had a part in a spoiled update has yet to end.
+  [[nodiscard]] bool HasSpoiled() const;
   void AddHeld(data::Places& places) const;
 
  private:
@@ -59,7 +58,6 @@ class LongBatches {
   void DropLost();
 
   std::map<std::uint64_t, Long> batches_;
-  std::vector<data::Places> spoiled_;
   bool in_newest_step_ = false;  // Of the open work.
 };
 

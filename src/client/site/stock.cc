@@ -230,12 +230,8 @@ void Stock::GiveUp(Set& set, const data::Ranges& places, std::string_view why) {
       places.count() > 1 ? " and its batch" : "", why));
 }
 
-void Stock::FailSpoiledLongBatches() {
-  for (const data::Places& places : long_.TakeSpoiled()) Fail(places);
-}
-
 void Stock::TrySuspects() {
-  if (suspects_.empty() || first_clean_update_ == UINT64_MAX) return;
+  if (suspects_.empty() || first_clean_update_ == UINT64_MAX || long_.HasSpoiled()) return;
   data::Places in_hand = Used();
   std::uint64_t batch = 1;
   for (const auto& [key, set] : sets_) {
@@ -256,7 +252,6 @@ void Stock::OnStep(bool has_tokens) {
     for (auto& [key, set] : sets_) set.PutFirst(std::exchange(set.waiting, {}));
   }
   long_.OnStep(has_tokens, work_);
-  FailSpoiledLongBatches();
   NotePace(step);
 }
 
@@ -316,10 +311,10 @@ google::protobuf::RepeatedPtrField<proto::Trained> Stock::OnSeal(std::uint64_t u
 void Stock::OnSpoiled(std::uint64_t update) {
   if (update < first_clean_update_ || !updates_.contains(update)) return;
   first_clean_update_ = UINT64_MAX;
-  for (const auto& [key, places] : suspects_.OnSpoiled(updates_.extract(update).mapped()))
+  data::Places spoiled = std::move(updates_.extract(update).mapped());
+  data::Add(long_.OnSpoiled(update), spoiled);
+  for (const auto& [key, places] : suspects_.OnSpoiled(spoiled))
     GiveUp(sets_.at(key), places, "each update with it was refused");
-  long_.OnSpoiled(update);
-  FailSpoiledLongBatches();
 }
 
 void Stock::OnFate(std::uint64_t first_update, std::uint64_t last_update, bool applied) {

@@ -130,7 +130,6 @@ class Stock {
   [[nodiscard]] double StepSamples(const Set& set) const;
   void Fail(const data::Places& places);
   void GiveUp(Set& set, const data::Ranges& places, std::string_view why);
-  void FailSpoiledLongBatches();
   void TrySuspects();
   [[nodiscard]] proto::DataClaim::Set ClaimOn(std::uint64_t key, const data::Spans& used) const;
   // As in proto::DataClaim.

@@ -17,7 +17,7 @@ from headwater.site import Site
 from torch import nn
 from torch.distributed import distributed_c10d
 from torch.distributed.device_mesh import init_device_mesh
-from torch.distributed.fsdp import fully_shard
+from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
 
 FIRST_WEIGHTS = 1 + torch.arange(256) / 256  # As in loops.py.
 
@@ -284,6 +284,39 @@ def wait_for_samples():
     site.leave(120)
 
 
+def reset_after_evaluation():
+    """The evaluation leaves gathered copies of ruined weights, and the reset comes in a wait."""
+    if sys.argv[1] == "fsdp1":
+        model = FullyShardedDataParallel(Sum(), device_id=torch.device("cpu"))
+    else:
+        model = fully_shard(Sum(), mesh=init_device_mesh("cpu", (2,)))
+    site = headwater.join(model, optimizer := torch.optim.SGD(model.parameters(), 2**-10))
+    print("joined", flush=True)
+    batches, factors = site.batches(headwater.Data("rows", 2), 1), [torch.nan, 1]
+    while batches.remain():
+        next(iter(batches))
+        loss = model(None)
+        assert loss.isfinite()
+        (loss * factors.pop(0)).backward()
+        optimizer.step()
+        optimizer.zero_grad()
+        with torch.no_grad():
+            model(None)
+    site.leave(120)
+
+
+def open_batches_for_each_epoch():
+    site, step = join_sum(Sum())
+    kept, groups = site.batches(headwater.Data("kept", 80), 2, per_step=1), set()
+    for _ in range(6):
+        next(iter(site.batches(headwater.Data("rows", 80), 2, per_step=1)))
+        step()
+        groups.add(dist.get_pg_count())
+    assert len(groups) == 1
+    assert len(next(iter(kept))) == 2
+    site.leave(120)
+
+
 def freeze_a_stage():
     """The first stage trains nothing. If it can't join, the launcher ends the second."""
     stage = Sum().requires_grad_(dist.get_rank() > 0)
@@ -366,6 +399,7 @@ if __name__ == "__main__":
     tasks |= {"count-apart": count_apart, "timeout": follow_timeout, "edit-last": edit_last}
     tasks |= {"edit-apart": edit_apart, "edit-alone": edit_alone, "fork": fork_afterwards}
     tasks |= {"short-timeout": short_timeout, "frozen": freeze_a_stage, "prune-apart": prune_apart}
-    tasks |= {"wait": wait_for_samples}
+    tasks |= {"wait": wait_for_samples, "reset": reset_after_evaluation}
+    tasks |= {"epochs": open_batches_for_each_epoch}
     tasks.get(sys.argv[2], lambda: main(*sys.argv[1:]))()
     dist.destroy_process_group()

@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import headwater
+import pytest
 import torch
 from headwater.pytorch.ranks import LACKS_MODEL, Ranks, Vote
 from headwater.records import Plan
@@ -118,6 +119,15 @@ def test_all_ranks_have_the_runs_model_after_a_wait_for_samples(plain_run):
     step_until(lambda: holder.site.version.number > 10, lambda: holder.climb(1))
     held.close()
     output_of(ranks)
+
+
+@pytest.mark.parametrize("how", ["fsdp", "fsdp1"])
+def test_a_reset_in_a_wait_reaches_the_weights_that_an_evaluation_has_gathered(plain_run, how):
+    output_of(torchrun(plain_run, 2, how, "reset"))
+
+
+def test_new_batches_for_each_epoch_make_no_more_process_groups(plain_run):
+    output_of(torchrun(plain_run, 2, "none", "epochs"))
 
 
 def test_a_pipeline_with_a_frozen_stage_joins(run):

@@ -1,0 +1,11 @@
+# Each `site.batches(per_step=...)` on several ranks leaked a process group
+
+**Found by** an independent test of the clients.
+
+**How it showed.** With new batches for each epoch, a rank had 535 files and 315 threads at epoch 100. The job died before epoch 200.
+
+**Cause.** Such batches may be taken by another thread, so each has a Gloo group of its own. Nothing ended those groups.
+
+**Fix.** A group is used again once every rank has dropped the batches that had it. Destroying it was turned down, since ranks drop them at different times. It costs one gather for each call.
+
+**Test.** `test_new_batches_for_each_epoch_make_no_more_process_groups`.
