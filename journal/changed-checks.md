@@ -445,3 +445,9 @@ The jury's tests gave a flipped site a scripted loss, which a sound site with dr
 
 After the default rule, the carry is still a range, which ends at the look-ahead. A leader reads only some of the earlier rules, and may carry more for the others.
 Of 93 such closings in `history_test` and the simulator, 85 were within 0.0005 of the lower bound, and the furthest was 0.037 above it. The drift raised that bound by over 0.01 in only two.
+
+## Noise that is a fault is now uneven
+
+| Check | What changed | Why it is as strict |
+|---|---|---|
+| `Jury.*`, and `test_broken_sites.py` | Every site's noise is now larger in some rows than in others, as in real gradients. No expectation, length or seed changed | Even noise is what [a sound site adds for privacy](bugs/privacy-noise-is-quarantined.md), so the tests demanded its quarantine. The sound sites are uneven too, so the new condition spares none of them. The old fault is an expected failure |

@@ -37,11 +37,32 @@ That deleted the rules for climbs, hidden climbs, unopposed rises, the peers' ri
 | And four usual updates between trials, as controls | 51 of 6,000 |
 | And falls as ratios, since noise grows with the loss | 18 of 6,000 |
 | And the long update must rise too, and a trend hides no noise | 0 of 6,000, but it missed 2 of 4 real flips |
-| The final rule | 2 of 3,000 |
+| The same, with the two changes below | 2 of 3,000 |
 
 Momentum can carry a sound site uphill, but that slows the site. We first asked for 0.8 of its pace. Real flips keep only 0.55 to 0.9, so the bar is 0.5.
-The final rule also remembers 32 other falls in place of 128, and holds only the fall against them, not the rise. Both runs that it refuses have a momentum of 0.95 and violent changes of data.
-`SignTrial.KnownBugASiteThatCoastsUphillAfterAViolentChangeOfDataIsNotRefused` has them.
+That rule also remembers 32 other falls in place of 128, and holds only the fall against them, not the rise.
+
+## Coasting and swinging
+
+Both runs that it refused have a momentum of 0.95. We printed the size of each update, from the first failed trial to the last.
+
+| The site | The last trial's pace, over the first's | The last usual update before a trial, over the first |
+|---|---|---|
+| Sound, and coasting on a momentum of 0.95 | 0.25 to 0.32 | 0.85 |
+| Sound, in a job that swings | 3.5 to 7 | 0.37 to 0.46 |
+| Nine real flips | 0.67 to 2.7 | 0.95 to 1.5 |
+
+So a conviction now needs over 0.6 in both. These seeds were not used in the design:
+
+| | Before | Now |
+|---|---|---|
+| Sound jobs refused, of 12,000 | 8 | 1 |
+| Flips found within 300 steps, of 1,000 | 796, after 91 steps | The same |
+
+We first asked that the site speed up between trials, as real flips mostly do. That also spared most sites with a momentum of 0.99, but found only 254 flips of 400 in place of 330.
+
+**What stays.** The one job swings ever wider, with both sites chasing a fleeing target. And a momentum of 0.98 or 0.99 keeps as much pace as a flip, or gains some under Adam: 16 of about 3,000 such jobs are still refused.
+More trials would tell them apart, at twice the time for every flip. A site could also report its momentum, which is untried. The two `SignTrial.KnownBugASite*IsNotRefused` have these cases.
 
 ## Both kinds of error
 
@@ -65,4 +86,4 @@ A flip that raises the site's loss by under a tenth in a trial is never found. N
 If the neighbours' work lowers a site's loss as it does their own, the site's true gradients must agree with that work. So a loss that falls by a quarter in step with theirs, while the updates show no agreement and no course, now stands in for the change.
 Data that the model already fits doesn't do that. The scenario passed in one run, with little time to spare.
 
-No data gives such updates, but a loop can. A site that alone adds so much noise for privacy that under a seventh of its agreement is left is quarantined, as in 0.3.0.
+No data gives such updates, but a loop can. That rule [quarantined a site that adds noise for privacy](bugs/privacy-noise-is-quarantined.md), so noise must now be uneven too.

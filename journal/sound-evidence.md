@@ -83,7 +83,8 @@ But 2 of 3 flips were then missed too, on overloaded cores: uneven updates had t
 | Missed | The sound site that sends the same |
 |---|---|
 | A wrong sign with no reported loss | One that turns to data which its peers have been undoing |
-| Noise from the first step | One that adds noise for privacy, or has white inputs and data that the model fits |
+| Noise from the first step | One that has white inputs, and data that the model fits |
+| Even noise | One that [adds noise for privacy](bugs/privacy-noise-is-quarantined.md) |
 | A bad data file | One with another language |
 
 The other way round, data that turns into the exact opposite of the peers' data is a wrong sign in all that a hub can see.

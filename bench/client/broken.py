@@ -29,6 +29,7 @@ FAULTS = ("flip", "random", "corrupt", "stuck")
 @dataclass(frozen=True)
 class Case:
     odd: str = "none"  # One of FAULTS, a text, "muon", "sgd", "ramp", "small", "slow" or "late".
+    noise: float = 0.0  # The length of what odd sites add to a clipped gradient, for privacy.
     who: str = "site"
     sites: str = "3+3+3"  # Of each region.
     text: str = "english"
@@ -103,6 +104,7 @@ class Member:
     def __init__(self, case: Case, run: LocalRun, region: str, name: str, is_odd: bool) -> None:
         self.case, self.name, self.odd = case, name, case.odd if is_odd else "none"
         self.slower = case.slower if is_odd else 1
+        self.noise = case.noise if is_odd else 0
         self.model = Transformer(case.width)
         hidden = [each for each in self.model.layers.parameters() if each.ndim == 2]
         hidden *= self.odd == "muon"
@@ -138,6 +140,8 @@ class Member:
             assert gradient is not None
             gradient *= factor_of(odd, gradient)
         nn.utils.clip_grad_norm_(self.model.parameters(), 1)
+        if self.noise and case.at <= step < case.until:
+            add_noise(self.model, self.noise)
         self.site.tokens_per_step = rows * LENGTH
         share = min((step + 1) / 25, 1, 5 * (1 - step / case.steps))
         for optimizer in self.optimizers:
@@ -156,6 +160,13 @@ def factor_of(fault: str, gradient: Tensor) -> Tensor:
         return torch.randn(gradient.shape, generator=torch.Generator().manual_seed(0)).sign()
     dice = torch.randn_like(gradient)
     return dice.sign() if fault == "random" else torch.where(dice.abs() > 2.5, 1e4 * dice, 1)
+
+
+def add_noise(model: nn.Module, length: float) -> None:
+    values = sum(each.numel() for each in model.parameters())
+    for each in model.parameters():
+        assert each.grad is not None
+        each.grad += torch.randn_like(each) * length / values**0.5
 
 
 def measure(case: Case, folder: Path) -> dict[str, object]:

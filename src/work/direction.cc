@@ -13,6 +13,10 @@ namespace {
 constexpr float kLargestCode = 127;
 constexpr double kUsualCode = kLargestCode / 4;
 constexpr double kMiddleHalfOfNormal = 1.349;  // In standard deviations.
+// Codes with a smaller mean square are mostly rounding.
+constexpr double kLeastSquare = 2;
+// Of the logarithms of two patches' mean squares, so that a few can't decide the unevenness.
+constexpr double kWidestGap = 3;
 
 int ProductOf(const auto& left, const auto& right) {
   int sum = 0;
@@ -81,6 +85,26 @@ std::optional<double> Direction::GrainBeside(const Direction& other) const {
   std::ranges::sort(agreements);
   const double spread = agreements[3 * agreements.size() / 4] - agreements[agreements.size() / 4];
   return spread / kMiddleHalfOfNormal * std::sqrt(kPatchValues - 2.0);
+}
+
+std::optional<double> Direction::Unevenness(const PatchSeams& seams) const {
+  double squares = 0;
+  std::size_t pairs = 0;
+  std::optional<std::pair<double, double>> before;  // A logarithm, and its variance by chance.
+  for (std::size_t at = 0; at < patches_.size(); ++at) {
+    const auto& [values, moved] = patches_[at];
+    const double count = std::popcount(moved);
+    const double sum = ProductOf(values, values);
+    const auto last = std::exchange(before, std::nullopt);
+    if (2 * count < kPatchValues || sum < kLeastSquare * count) continue;
+    before = {std::log(sum / count), 2 / (count - 1)};
+    if (!last || seams[at]) continue;
+    const double gap = std::min(kWidestGap, std::abs(before->first - last->first));
+    squares += gap * gap / (before->second + last->second);
+    ++pairs;
+  }
+  if (4 * pairs <= patches_.size()) return std::nullopt;
+  return std::sqrt(squares / static_cast<double>(pairs));
 }
 
 double Direction::chance() const {

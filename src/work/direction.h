@@ -22,6 +22,9 @@ class Direction {
   // true gradient is a mix of the layer's inputs, which lie in few directions whatever the data
   // teaches.
   [[nodiscard]] std::optional<double> GrainBeside(const Direction& other) const;
+  // How widely the size of its values varies between patches of one tensor, where that of added
+  // noise is 1. Data moves some rows far more than others. Empty if too few patches show it.
+  [[nodiscard]] std::optional<double> Unevenness(const PatchSeams& seams) const;
   // The standard deviation of its agreement with pure noise.
   [[nodiscard]] double chance() const;
   // How it has turned away from an earlier one.

@@ -48,6 +48,8 @@ constexpr double kSudden = 3;  // Times the recent stints.
 constexpr double kNoGrain = 1.2;
 constexpr double kClearGrain = 1.5;
 constexpr std::size_t kGrainsKept = 4;
+// As in Direction::Unevenness.
+constexpr double kUneven = 1.25;
 
 using Stints = std::pair<std::deque<Stint>::const_iterator, std::deque<Stint>::const_iterator>;
 
@@ -207,10 +209,17 @@ void Evidence::NoteFreeRide() {
   had_gradients_ = had_gradients_ || rides_from_loss_ > kFreeRide * own;
 }
 
+// Noise that a site adds, as for privacy, hides the sizes of its gradients along with their signs.
+// Only broken gradients keep the one and lose the other. Requires full().
+bool Evidence::IsUneven() const {
+  return std::all_of(stints_.end() - kRecentStints, stints_.end(),
+                     [](const Stint& stint) { return stint.unevenness > kUneven; });
+}
+
 bool Evidence::IsNoise() const {
   // Data that the model already fits has no course either, and agrees with nobody. But it keeps its
   // grain, and it loses no course when the peers' data changes.
-  if (!full() || Grain().value_or(INFINITY) > kNoGrain) return false;
+  if (!full() || Grain().value_or(INFINITY) > kNoGrain || !IsUneven()) return false;
   const double now = stints_.back().own_step;
   if (!had_gradients_ && had_course_at_ < now - kSudden * (now - stints_.front().own_step))
     return false;

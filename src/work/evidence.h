@@ -29,6 +29,7 @@ struct Stint {
   Direction direction;
   double own_step = 0;  // The site's, when it ended.
   std::optional<double> loss;
+  std::optional<double> unevenness;  // As in Direction.
   // Below 1 if the site has smaller batches or far slower steps than its peers, and so agrees less.
   double handicap = 1;
   std::array<std::optional<Reading>, kComparisons> readings;
@@ -60,6 +61,7 @@ class Evidence {
   [[nodiscard]] bool full() const;
   [[nodiscard]] double Course(double unknown) const;
   [[nodiscard]] std::optional<double> Grain() const;
+  [[nodiscard]] bool IsUneven() const;
   [[nodiscard]] bool IsNoise() const;
   [[nodiscard]] bool HasOtherData() const;
 

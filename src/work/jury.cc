@@ -217,6 +217,7 @@ Stint Jury::StintOf(const Party& party, const Panel& panel) const {
   Stint stint{.direction = party.directions[Stint::kNeighbours],
               .own_step = party.site->own_step,
               .loss = party.loss};
+  stint.unevenness = stint.direction.Unevenness(seams_);
   for (const auto with : {Stint::kNeighbours, Stint::kTurns}) {
     stint.readings.at(with) = panel.Compare(party, with);
   }

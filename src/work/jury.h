@@ -17,7 +17,7 @@ namespace headwater::judging {
 enum class Fault : std::uint8_t {
   kNone,
   kOpposite,  // Its own steps drive its loss up.
-  kNoise,     // Its work has no mark of true gradients.
+  kNoise,     // Its work has the sizes of true gradients, but no trace of their signs.
 };
 
 class Jury {
@@ -44,6 +44,7 @@ class Jury {
   };
   using StandingOf = std::function<Standing(const std::string&)>;
 
+  void SetSeams(const PatchSeams& seams) { seams_ = seams; }
   // Takes one update. Returns whether the next regional model must leave it out: it is a trial's,
   // and the mean with the neighbours wouldn't take enough of it off the site's weights.
   bool Hear(const std::string& site, const Swatch& swatch, double steps, double tokens,
@@ -97,6 +98,7 @@ class Jury {
   static std::optional<Finding> EndStint(const Party& party, Stint stint);
   [[nodiscard]] Stint StintOf(const Party& party, const Panel& panel) const;
 
+  PatchSeams seams_;
   std::map<std::string, Site> sites_;
   std::vector<double> round_;  // The steps in the open stint of each site that it has heard.
   double step_ = 0;

@@ -26,6 +26,9 @@ constexpr std::size_t kFallsKept = 32;
 constexpr std::ptrdiff_t kFewFalls = 16;
 // Momentum can carry a sound site uphill too, but that slows it to under this share of its pace.
 constexpr double kFullPace = 0.5;
+// If it does that in several trials, the site keeps less than this from the first to the last. One
+// that swings to and fro keeps less from one usual update to another.
+constexpr double kLastingPace = 0.6;
 // Its own noise can too, but in another direction each time.
 constexpr double kSameCourse = 0.3;
 
@@ -36,6 +39,8 @@ constexpr double kLongestRest = 512;
 double Product(const Swatch& left, const Swatch& right) {
   return std::inner_product(left.begin(), left.end(), right.begin(), 0.0);
 }
+
+double LengthOf(const Swatch& swatch) { return std::sqrt(Product(swatch, swatch)); }
 
 }  // namespace
 
@@ -63,6 +68,8 @@ bool SignTrial::Hear(const Swatch& swatch, double steps, std::optional<double> l
   if (stage_ == Stage::kIdle) {
     if (loss && loss_) NoteFall(*loss_ - *loss, at_version);
     usual_steps_ = steps;
+    pace_ = LengthOf(swatch) / steps;
+    if (rested_ == 0) first_pace_ = pace_;
     rested_ += steps;
   } else if (heard_ > kInFlight + 1) {
     stage_ = Stage::kIdle;
@@ -91,6 +98,7 @@ void SignTrial::Drop() {
 
 bool SignTrial::convicts() const {
   return reliefs_.size() == kFailuresToConvict &&
+         reliefs_.back().pace > kLastingPace * reliefs_.front().pace &&
          std::ranges::all_of(
              reliefs_, [this](const Fall& fall) { return fall.size > ByChance(fall.at_version); });
 }
@@ -139,11 +147,13 @@ void SignTrial::Watch(const Swatch& swatch, double steps, std::optional<double> 
 
 void SignTrial::End(std::optional<double> relief) {
   rested_ = 0;
+  const double pace = LengthOf(step_);
   const Direction course(std::exchange(step_, {}));
   if (relief) {
-    if (course.AgreementWith(course_) < kSameCourse) reliefs_.clear();
+    if (course.AgreementWith(course_) < kSameCourse || pace_ < kLastingPace * first_pace_)
+      reliefs_.clear();
     if (reliefs_.empty()) course_ = course;
-    reliefs_.push_back({*relief, saw_version_});
+    reliefs_.push_back({*relief, saw_version_, pace});
     if (reliefs_.size() > kFailuresToConvict) reliefs_.pop_front();
     rest_ = 0;
   } else {

@@ -33,6 +33,7 @@ class SignTrial {
   struct Fall {
     double size = 0;
     bool at_version = false;
+    double pace = 0;  // Of a trial: the size of a step in its long update.
   };
 
   void NoteFall(double fall, bool at_version);
@@ -62,6 +63,9 @@ class SignTrial {
   double rest_ = 0;           // The steps from a trial that it passed until the next,
   double rested_ = 0;         // those that it has made since,
   double passed_at_ = 0;      // and its loss then.
+  // The size of a step, in the first usual update since the last trial and in the newest.
+  double first_pace_ = 0;
+  double pace_ = 0;
 };
 
 }  // namespace headwater::judging

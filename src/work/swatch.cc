@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <bitset>
 #include <cmath>
 #include <cstring>
 
@@ -48,6 +47,15 @@ std::uint32_t SwatchPlan::FirstFrom(std::uint64_t value) const {
     }
   }
   return low;
+}
+
+PatchSeams SwatchPlan::Across(std::span<const std::uint64_t> seams) const {
+  PatchSeams across;
+  for (std::uint32_t patch = 1; patch < kPatches; ++patch) {
+    const auto next = std::ranges::upper_bound(seams, PlaceOf(patch - 1));
+    across[patch] = next != seams.end() && *next < PlaceOf(patch) + kPatchValues;
+  }
+  return across;
 }
 
 void SwatchPlan::Take(std::uint64_t first, std::span<const float> values,

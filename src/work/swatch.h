@@ -2,6 +2,7 @@
 // are. A head compares work by its swatches, since it never sees a whole vector.
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -16,6 +17,8 @@ inline constexpr std::uint64_t kPatchValues = 32;
 inline constexpr std::uint32_t kPatches = 256;
 
 using Swatch = std::vector<float>;
+// For each patch, whether a tensor begins between the start of the patch before and its own end.
+using PatchSeams = std::bitset<kPatches>;
 
 // What the other regions put into a version.
 struct ForeignWork {
@@ -36,6 +39,8 @@ class SwatchPlan {
   [[nodiscard]] std::uint64_t PlaceOf(std::uint32_t patch) const;
   // The first patch at or after this value.
   [[nodiscard]] std::uint32_t FirstFrom(std::uint64_t value) const;
+  // `seams` are where the tensors begin, ascending.
+  [[nodiscard]] PatchSeams Across(std::span<const std::uint64_t> seams) const;
   // Adds the patches that lie in these whole blocks, which begin at `first`.
   void Take(std::uint64_t first, std::span<const float> values, proto::Patches& taken) const;
 

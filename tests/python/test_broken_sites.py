@@ -10,6 +10,8 @@ from local_run import PATIENCE_S, LocalRun, step_until
 VALUES = 40_000
 SIGNAL = np.random.default_rng(0).standard_normal(VALUES, np.float32)
 UPHILL = np.random.default_rng(99).standard_normal(VALUES, np.float32)
+# Data moves some rows more than others, which noise that is added for privacy doesn't.
+ROWS = np.random.default_rng(98).choice(np.float32([0.6, 1.3]), VALUES // 32).repeat(32)
 
 
 class Member:
@@ -19,7 +21,7 @@ class Member:
     def __init__(self, hubs, region, number):
         self.name, self.sign, self.dice = f"site-{number}", 1, np.random.default_rng(number + 1)
         self.weights, self.drift, self.hardness = np.ones(VALUES, np.float32), 0, 0
-        self.slope = 0
+        self.slope, self.rows = 0, ROWS
         self.site = headwater.ArraySite(
             {"w": self.weights},
             name=self.name,
@@ -28,7 +30,7 @@ class Member:
         )
 
     def step(self):
-        noise = self.dice.standard_normal(VALUES, np.float32)
+        noise = self.rows * self.dice.standard_normal(VALUES, np.float32)
         self.hardness += self.drift
         height = float(np.mean((self.weights - 1) * UPHILL)) / 1e-4
         self.site.report_loss(np.exp(min(self.hardness + self.slope * height, 60)))
@@ -131,6 +133,17 @@ def test_a_site_of_noise_stays_out_through_a_crash_until_it_is_mended_or_trusted
         with pytest.raises(headwater.RefusedError, match="quarantined"):
             odd.site.leave(PATIENCE_S)
         assert run.named() == [odd]
+
+
+def test_a_site_that_begins_to_add_heavy_noise_for_privacy_loses_no_work(tmp_path):
+    regions = ["north"] * 3
+    with Run(tmp_path / "run", LocalRun.QUICK, regions) as run:
+        odd = run.join(regions)
+        run.step_until(lambda: odd.newest() > 50)
+        odd.rows, began_at = 100, odd.newest()
+        run.step_until(lambda: odd.newest() > began_at + 100)
+        run.until(odd, "applied")
+        assert not run.named()
 
 
 def agree(run, odd):

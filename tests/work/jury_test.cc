@@ -17,6 +17,7 @@ using testing::IsEmpty;
 using testing::Pair;
 
 constexpr std::size_t kValues = kPatches * kPatchValues;
+constexpr std::array kRowSizes{0.85F, 1.13F};
 
 // A region whose sites' gradients are a common signal, a signal of their own and noise, under
 // momentum. With the defaults, two sites' work agrees by about 0.3.
@@ -34,8 +35,9 @@ class Trial {
     int rounds = 1;         // which takes so long.
     float least = 0;        // Smaller values are rounded to zero.
     std::optional<double> loss = 2;
-    double climb = 0;  // Of the loss, in each update.
-    float grain = 0;   // The size of the noise that a patch has along one direction of its own.
+    double climb = 0;      // Of the loss, in each update.
+    float grain = 0;       // The size of the noise that a patch has along one direction of its own.
+    bool is_even = false;  // Its noise is added, as for privacy, and so is as large in all rows.
   };
 
   explicit Trial(std::size_t count) : sites(count), momenta_(count, Swatch(kValues)) {}
@@ -85,7 +87,8 @@ class Trial {
     const Swatch noise = Noise();
     for (std::size_t at = site.moves.first; at < site.moves.end(); ++at) {
       float& momentum = momenta_[number][at];
-      momentum = site.momentum * momentum + 0.7F * site.noise * noise[at] +
+      const float row = site.is_even ? 1 : kRowSizes.at(at / kPatchValues % kRowSizes.size());
+      momentum = site.momentum * momentum + 0.7F * site.noise * row * noise[at] +
                  site.common * common_[at] + site.own * other_[at] + site.offset +
                  site.grain * noise[at - at % kPatchValues] * other_[kValues - 1 - at];
       if (std::abs(momentum) < site.least) momentum = 0;
@@ -327,6 +330,31 @@ TEST(Jury, NoiseFromTheFirstStepIsFoundIfTheNeighboursWorkLowersItsLossAsTheirOw
   }
 }
 
+TEST(Jury, NoNoiseThatASiteAddsForPrivacyIsRefused) {
+  for (unsigned seed = 0; seed < 24; ++seed) {
+    std::mt19937 dice(seed);
+    Trial trial(seed % 2 == 0 ? 1 : 3 + dice() % 3);
+    if (trial.sites.size() == 1 || dice() % 2 == 0) trial.others_agree = 0.25;
+    std::ranges::fill(trial.sites, Trial::Site{.loss = 8, .climb = -0.05, .grain = 0.7F});
+    trial.Run(static_cast<int>(seed % 3) * 40);
+    Trial::Site& site = trial.sites[0];
+    site.noise = static_cast<float>(std::pow(10, 1 + dice() % 3));
+    site.is_even = true;
+    trial.Run(160);
+    EXPECT_EQ(trial.findings, 0) << seed;
+  }
+}
+
+// A site that adds noise for privacy sends the same.
+TEST(Jury, KnownBugGradientsThatAreReplacedByEvenNoiseAreFound) {
+  Trial trial(3);
+  trial.Run(40);
+  trial.sites[0] = {.common = 0, .is_even = true};
+  trial.Run(100);
+  EXPECT_TRUE(trial.jury.EvidenceOn("0")->is_low());
+  KnownBug([&] { EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kNoise))); });
+}
+
 // A sound site sends the same if its inputs are white, and the model already fits its data.
 TEST(Jury, KnownBugNoiseFromTheFirstStepIsFoundThoughTheLossIsFlat) {
   Trial trial(3);
@@ -409,6 +437,26 @@ TEST(Jury, DataThatKeepsDriftingAwayIsNoFault) {
   trial.sites[0] = {.common = -0.5F, .own = 0.5F, .climb = 0.1};
   trial.Run(60);
   EXPECT_EQ(trial.findings, 0);
+}
+
+TEST(Direction, NoiseIsEvenThoughTensorsHaveTheirOwnRatesAndMasks) {
+  for (unsigned seed = 0; seed < 20; ++seed) {
+    std::mt19937 dice(seed);
+    std::vector<float> values;
+    std::vector<std::uint64_t> seams;
+    while (values.size() < 800 * kBlockValues) {
+      seams.push_back(values.size());
+      std::normal_distribution<float> noise(0, static_cast<float>(1 + dice() % 10));
+      std::generate_n(std::back_inserter(values), 1 + dice() % 6000,
+                      [&] { return seed % 2 == 0 && dice() % 3 == 0 ? 0 : noise(dice); });
+    }
+    const SwatchPlan plan(values.size());
+    proto::Patches patches;
+    plan.Take(0, values, patches);
+    const Direction direction(JoinPatches(patches));
+    EXPECT_NEAR(direction.Unevenness(plan.Across(seams)).value(), 1, 0.2) << seed;
+    EXPECT_GT(direction.Unevenness({}), 1.25) << seed;
+  }
 }
 
 TEST(Swatch, PatchesLieInBlocksOfTheirOwnWithinTheParameters) {

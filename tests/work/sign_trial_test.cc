@@ -167,13 +167,13 @@ class Bowls {
   int tick_ = 1;
 };
 
-Bowls SoundRun(std::uint64_t seed) {
+Bowls SoundRun(std::uint64_t seed, std::optional<float> momentum = std::nullopt) {
   sim::Random dice(seed);
   const Bowls::Job job{.sites = 1 + seed % 4,
                        .has_others = seed % 4 == 0 || dice.Chance(0.5),
                        .is_adam = dice.Chance(0.5),
                        .rate = dice.OneOf({0.002F, 0.01F, 0.03F, 0.1F}),
-                       .momentum = dice.OneOf({0.0F, 0.9F, 0.95F}),
+                       .momentum = momentum.value_or(dice.OneOf({0.0F, 0.9F, 0.95F})),
                        .noise = dice.OneOf({0.0F, 0.1F, 1.0F}),
                        .round_steps = dice.OneOf({1, 2, 4}),
                        .version_steps = seed % 3 == 0 ? 30 : 8};
@@ -203,8 +203,19 @@ TEST(SignTrial, NoJumpDriftOrTugOfSoundDataIsRefused) {
 }
 
 // With a momentum of 0.95, its own steps really do raise its loss, three trials in a row.
-TEST(SignTrial, KnownBugASiteThatCoastsUphillAfterAViolentChangeOfDataIsNotRefused) {
-  KnownBug([&] { EXPECT_EQ(SoundRun(679).findings + SoundRun(1725).findings, 0); });
+TEST(SignTrial, ASiteThatCoastsOrSwingsUphillAfterAViolentChangeOfDataIsNotRefused) {
+  for (const std::uint64_t seed : {679, 1725, 10417, 40121})
+    EXPECT_EQ(SoundRun(seed, 0.95F).findings, 0) << seed;
+}
+
+// Such a momentum keeps as much of its pace as a wrong sign does.
+TEST(SignTrial, KnownBugASiteThatCoastsUphillWithAHugeMomentumIsNotRefused) {
+  KnownBug([&] { EXPECT_EQ(SoundRun(10115, 0.99F).findings, 0); });
+}
+
+// Both sites chase a fleeing target at a rate that makes the model swing, in time with the trials.
+TEST(SignTrial, KnownBugASiteOfAJobThatSwingsOutOfControlIsNotRefused) {
+  KnownBug([&] { EXPECT_EQ(SoundRun(501101).findings, 0); });
 }
 
 // At the very bottom of its own bowl, a site has no gradient that could have a wrong sign.

@@ -52,6 +52,10 @@ void Ward::SetLedger(std::shared_ptr<const Quarantines> ledger) {
 void Ward::Hear(std::span<const SiteUpdate> updates) {
   for (const SiteUpdate& update : updates) {
     if (!update.squares.finite) continue;
+    if (layout_ != update.layout) {
+      layout_ = update.layout;
+      jury_.SetSeams(SwatchPlan(layout_->parameter_values()).Across(layout_->seams()));
+    }
     heard_trial_ |= jury_.Hear(
         update.site, JoinPatches(update.squares.patches), static_cast<double>(update.steps),
         static_cast<double>(update.tokens), 1 / update.step_s, update.loss, update.base_version);

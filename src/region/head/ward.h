@@ -47,6 +47,7 @@ class Ward {
 
   RegionId self_;
   std::shared_ptr<const Quarantines> ledger_ = std::make_shared<Quarantines>();
+  std::shared_ptr<const Layout> layout_;  // Whose seams the jury has.
   judging::Jury jury_;
   bool heard_trial_ = false;
   std::map<std::string, judging::Fault> broken_;  // With kNone, an earlier head has found it.
