@@ -1,8 +1,16 @@
-# A cap lets too much through, and may outlast `uncap` (open)
+# A cap let too much through, and could outlast `uncap`
 
 **Found by** an independent test of weighing.
 
-| How it shows | Cause | Left to try | Expected to fail, in `MeterTest` |
-|---|---|---|---|
-| A site that works in bursts is credited a third more than its cap | Quick updates get their steps' mean time, and slow ones the clock's, so a slow step counts twice | An allowance that only the clock fills | `KnownBugACapHolds*` |
-| After a far too low cap is removed, a large site stays at it | The capped tokens become the site's precedents, and its true claim is then an absurd jump | Keep the precedents from before the cap | `KnownBugASoundSiteCountsInFull*` |
+| How it showed | Cause | Fix |
+|---|---|---|
+| A site that works in bursts was credited a third more than its cap | Quick updates got their steps' mean time, and slow ones the clock's, so a slow step counted twice | An update also needs unused time, which only the hub's clock adds. A site may save that of 16 updates, so bursts below the cap lose nothing |
+| After a far too low cap was removed, a large site stayed at it | The capped tokens became the site's precedents, and its true claim was then an absurd jump | An update that a cap has lowered is no precedent |
+
+A new head takes its precedents from the ledger, where the counts are the lowered ones. A cap may be removed while the hub is down, so the head can't know of it. A tally therefore names the sites that a cap has lowered.
+
+**Not built.** Clearing the precedents at `uncap`, or taking the claims for them, would let a site that still miscounts in at once.
+
+**Cost.** The name of each capped site, in each version. A site whose batch really grew over tenfold while a cap held it down makes an absurd jump at `uncap`, as it would have without the cap.
+
+**Tests.** `MeterTest.ACapHolds*`, and `MeterTest.ASoundSiteCountsInFullOnceALowCapIsRemoved` with the two after it.

@@ -10,8 +10,6 @@ namespace {
 
 // journal/run-health.md has the reasons for these.
 constexpr double kSmoothingSteps = 10;
-// Members with different data can differ twofold.
-constexpr double kFarLoss = 2.5;
 constexpr double kFarSize = 10;
 constexpr std::size_t kLeastSizes = 8;
 // Of a version's tokens. One of two equal regions is a minority too.
@@ -22,8 +20,6 @@ constexpr std::uint64_t kVersionsToMend = 16;
 // A region that has had no delta in so many versions no longer counts.
 constexpr std::uint64_t kFreshVersions = 32;
 constexpr std::size_t kRecentVersions = 240;
-
-bool IsFar(double loss, double usual) { return loss - usual > (kFarLoss - 1) * std::abs(usual); }
 
 }  // namespace
 
@@ -37,7 +33,7 @@ double RunHealth::Region::Doubted() const {
   if (!vitals.loss || far || watch.high() || watch.worsened()) return 1;
   double share = vitals.silent;
   for (const proto::Outlier& site : outliers) {
-    if (site.has_loss() && IsFar(site.loss(), *vitals.loss)) share += site.share();
+    if (site.has_loss() && IsFarLoss(site.loss(), *vitals.loss)) share += site.share();
   }
   return share;
 }
@@ -75,7 +71,8 @@ void RunHealth::TakeVersion(const proto::Manifest& manifest) {
   for (const proto::Judgement& judgement : manifest.judgements()) {
     if (!judgement.applied() || judgement.tokens() == 0) continue;
     const Vitals news = VitalsOf(judgement);
-    auto& [vitals, outliers, newest, watch, far] = regions_[judgement.delta().region()];
+    auto& [vitals, outliers, newest, watch, far, reported_from] =
+        regions_[judgement.delta().region()];
     const auto& steps = judgement.tally().steps();
     const double most_steps = steps.empty() ? 1 : static_cast<double>(std::ranges::max(steps));
     const double weight = newest == 0 ? 1 : 1 - std::exp(-most_steps / kSmoothingSteps);
@@ -93,6 +90,9 @@ void RunHealth::TakeVersion(const proto::Manifest& manifest) {
     if (!news.loss) continue;
     watch.Take(vitals.loss.value(), most_steps);
     base = std::min(base.value_or(from), from);
+    reported_from = from;
+    if (judgement.tally().has_reported_from())
+      reported_from = std::min<VersionNumber>(from, judgement.tally().reported_from());
   }
   std::erase_if(regions_,
                 [&](const auto& each) { return version - each.second.version > kFreshVersions; });
@@ -136,7 +136,7 @@ void RunHealth::Judge(double steps, VersionNumber version, VersionNumber base) {
   bool rising = watch_.rising();
   for (auto& [id, region] : regions_) {
     region.far = region.vitals.loss &&
-                 (IsFar(region.MainLoss(), median) || (region.watch.high() && !watch_.high()));
+                 (IsFarLoss(region.MainLoss(), median) || (region.watch.high() && !watch_.high()));
     tokens += region.vitals.tokens;
     doubted += region.vitals.tokens * region.Doubted();
     rising = rising || region.watch.rising();
@@ -144,8 +144,20 @@ void RunHealth::Judge(double steps, VersionNumber version, VersionNumber base) {
   if (watch_.high() || watch_.worsened() || doubted > kMostDoubted * tokens) {
     Doubt(version);
   } else if (!rising) {
-    good_.back().end = std::max<std::uint64_t>(good_.back().end, base + 1);
+    const VersionNumber vouched = std::min(base, ReportedFrom(kMostDoubted * tokens - doubted));
+    good_.back().end = std::max<std::uint64_t>(good_.back().end, vouched + 1);
   }
+}
+
+VersionNumber RunHealth::ReportedFrom(double spare) const {
+  std::map<VersionNumber, double> sound_tokens;
+  for (const auto& [id, region] : regions_)
+    sound_tokens[region.reported_from] += region.vitals.tokens * (1 - region.Doubted());
+  for (const auto& [version, tokens] : sound_tokens) {
+    spare -= tokens;
+    if (spare < 0) return version;
+  }
+  return 0;
 }
 
 void RunHealth::Doubt(VersionNumber version) {

@@ -36,14 +36,15 @@ class RunHealth {
     std::vector<proto::Outlier> outliers;
     VersionNumber version = 0;  // Of its newest delta.
     LossWatch watch;
-    bool far = false;  // Above the other regions, or its own past.
+    bool far = false;                 // Above the other regions, or its own past.
+    VersionNumber reported_from = 0;  // No site's last loss is from an older version.
 
     // Of most of its work, which may be an outlier's. Requires a loss.
     [[nodiscard]] double MainLoss() const;
     // The share of its tokens that is not known to be sound.
     [[nodiscard]] double Doubted() const;
 
-    friend HW_FIELDS(Region, a, b, c, d, e);
+    friend HW_FIELDS(Region, a, b, c, d, e, f);
   };
   // Versions that the evidence speaks for.
   struct Stretch {
@@ -67,6 +68,8 @@ class RunHealth {
                   proto::RunHealth& report) const;
   // The version's losses were measured on weights no older than version `base`.
   void Judge(double steps, VersionNumber version, VersionNumber base);
+  // The newest version from which all have reported, but for doubted and `spare` other tokens.
+  [[nodiscard]] VersionNumber ReportedFrom(double spare) const;
   void Doubt(VersionNumber version);
   [[nodiscard]] bool WasGood(VersionNumber version) const;
   // Whether the newest version descends from it, which one that a restore went back over doesn't.

@@ -91,8 +91,9 @@ struct SiteUpdate {
   std::uint64_t base_version = 0;
   std::uint64_t last_reset = 0;  // As in proto::Offer.
   double step_s = 1;
-  Throughput claimed;  // The Meter may have lowered the other figures.
-  double noise = 0;    // As in proto::Offer.
+  Throughput claimed;   // The Meter may have lowered the other figures.
+  bool capped = false;  // By an operator's cap.
+  double noise = 0;     // As in proto::Offer.
   Squares squares;
   std::vector<float> decay;  // These are as in proto::Offer.
   Unit unit = Unit::kUnknown;

@@ -1,5 +1,6 @@
 #include "work/books.h"
 
+#include <algorithm>
 #include <cmath>
 #include <set>
 #include <span>
@@ -57,7 +58,9 @@ std::vector<TallyReader::Row> Books::Take(const proto::Judgement& judgement) {
     auto& [account, precedents, sessions] = sites_[row.site];
     account.Add(row, judgement.applied());
     if (row.steps == 0) continue;
-    if (judgement.tally().seconds() > 0) precedents.push_back(PrecedentOf(row, judgement.tally()));
+    const proto::Tally& tally = judgement.tally();
+    if (tally.seconds() > 0 && std::ranges::count(tally.capped(), names()[row.site]) == 0)
+      precedents.push_back(PrecedentOf(row, tally));
     if (precedents.size() > kLeastPrecedents) precedents.pop_front();
     sessions[row.session].push_back({row.first_update, row.last_update, delta});
     Condense(sessions[row.session]);

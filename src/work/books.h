@@ -44,7 +44,7 @@ class Books {
   // Every site that the ledger names.
   [[nodiscard]] const std::vector<std::string>& names() const { return reader_.names(); }
   [[nodiscard]] Account AccountOf(const std::string& site) const;
-  // Of its last few deltas, oldest first. Requires one of names().
+  // Of its last few deltas that no cap lowered, oldest first. Requires one of names().
   [[nodiscard]] const std::deque<Precedent>& PrecedentsOf(const std::string& site) const {
     return sites_[reader_.Find(site).value()].precedents;
   }

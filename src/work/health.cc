@@ -14,6 +14,8 @@ namespace {
 constexpr double kUsualExcess = 0.5;
 // Of two members neither is the usual one, so both count unless they are very far apart.
 constexpr double kMostExcessOfTwo = 2.5;
+// Members with different data can differ twofold.
+constexpr double kFarLoss = 2.5;
 constexpr double kTimesSpread = 6;
 constexpr double kTimesUsualSize = 4;
 // Their names cross every link with each version.
@@ -26,7 +28,16 @@ std::pair<double, double> UsualLoss(std::vector<double> losses) {
   return {median, std::max(kUsualExcess * std::abs(median), kTimesSpread * LowerMedian(losses))};
 }
 
+double FarShare(const Vitals& member, const Health& health) {
+  const bool is_far = member.loss && health.loss && IsFarLoss(*member.loss, *health.loss);
+  return is_far ? member.tokens / std::max(1.0, health.tokens) : 0;
+}
+
 }  // namespace
+
+bool IsFarLoss(double loss, double usual) {
+  return loss - usual > (kFarLoss - 1) * std::abs(usual);
+}
 
 void Vitals::Add(const Vitals& more) {
   tokens += more.tokens;
@@ -37,10 +48,20 @@ void Vitals::Add(const Vitals& more) {
 }
 
 bool LossCadence::IsSilent(const Vitals& site) {
-  auto& [open, longest] = sites_[site.member];
+  auto& [open, longest, reported_from] = sites_[site.member];
   ++open;
   if (site.loss) longest = std::max(longest, std::exchange(open, 0));
   return open >= 2 * longest;
+}
+
+std::optional<VersionNumber> LossCadence::OldestReport(std::span<const Vitals> sites) const {
+  std::optional<VersionNumber> oldest;
+  for (const Vitals& site : sites) {
+    if (site.loss || site.silent > 0) continue;
+    const VersionNumber from = sites_.at(site.member).reported_from;
+    oldest = std::min(oldest.value_or(from), from);
+  }
+  return oldest;
 }
 
 Health HealthOf(std::span<const Vitals> members) {
@@ -71,16 +92,17 @@ Health HealthOf(std::span<const Vitals> members) {
     if (excess(member) > 1) health.outliers.push_back(member);
   }
   health.loss = counted.loss;
+  for (const Vitals& member : members) health.far += FarShare(member, health);
   std::ranges::stable_sort(health.outliers, std::greater(), excess);
   return health;
 }
 
 void Write(const Health& health, proto::Tally& tally) {
   if (health.loss) tally.set_loss(static_cast<float>(*health.loss));
-  tally.set_silent(static_cast<float>(health.silent));
   tally.set_size(static_cast<float>(health.size));
   tally.set_step_tokens(static_cast<float>(health.claimed.step_tokens));
   tally.set_steps_s(static_cast<float>(health.claimed.steps_s));
+  double unnamed = health.far;
   for (const Vitals& site :
        std::span(health.outliers).first(std::min(health.outliers.size(), kMostOutliers))) {
     proto::Outlier& added = *tally.add_outliers();
@@ -88,7 +110,9 @@ void Write(const Health& health, proto::Tally& tally) {
     if (site.loss) added.set_loss(static_cast<float>(*site.loss));
     added.set_size(static_cast<float>(site.size));
     added.set_share(static_cast<float>(site.tokens / std::max(1.0, health.tokens)));
+    unnamed -= FarShare(site, health);
   }
+  tally.set_silent(static_cast<float>(health.silent + std::max(0.0, unnamed)));
 }
 
 Vitals VitalsOf(const proto::Judgement& judgement) {

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "proto/manifest.pb.h"
 #include "work/throughput.h"
 
@@ -39,18 +40,26 @@ struct Health {
   double tokens = 0;             // Of all members.
   std::vector<Vitals> outliers;  // Well above the median in either, the furthest first.
   double silent = 0;             // Of all tokens.
+  double far = 0;                // The share of all tokens whose loss is far above `loss`.
 };
+
+bool IsFarLoss(double loss, double usual);
 
 // Tells a site that reports no loss from one that reports it only now and then.
 class LossCadence {
  public:
+  // Call for each update that has a loss, with the version that it was trained from.
+  void OnLoss(const std::string& site, VersionNumber base) { sites_[site].reported_from = base; }
   // Call for each delta that has work of the site.
   bool IsSilent(const Vitals& site);
+  // As proto::Tally::reported_from, for a delta's sites.
+  [[nodiscard]] std::optional<VersionNumber> OldestReport(std::span<const Vitals> sites) const;
 
  private:
-  struct Gaps {  // In deltas.
-    std::uint64_t open = 0;
+  struct Gaps {
+    std::uint64_t open = 0;  // These two are in deltas.
     std::uint64_t longest = 0;
+    VersionNumber reported_from = 0;
   };
   std::map<std::string, Gaps> sites_;
 };

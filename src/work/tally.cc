@@ -21,6 +21,10 @@ void TallyWriter::Add(const Launch& launch, std::uint64_t update, std::uint64_t 
   row.updates += newest - std::exchange(known.last_update, newest);
 }
 
+void TallyWriter::NoteCapped(const std::string& site) {
+  if (std::ranges::count(open_.capped(), site) == 0) open_.add_capped(site);
+}
+
 void TallyWriter::AddRefused(const Launch& launch, std::uint64_t update, std::uint64_t tokens) {
   if (tokens > 0) rows_[Introduce(launch, update).number].refused_tokens += tokens;
 }

@@ -31,6 +31,8 @@ class TallyWriter {
  public:
   // The open delta takes this update.
   void Add(const Launch& launch, std::uint64_t update, std::uint64_t tokens, std::uint64_t steps);
+  // A cap has lowered what the site adds to the open delta.
+  void NoteCapped(const std::string& site);
   // These tokens will be in no version.
   void AddRefused(const Launch& launch, std::uint64_t update, std::uint64_t tokens);
   // The open delta's work is dropped.
@@ -56,7 +58,7 @@ class TallyWriter {
 
   std::map<Launch, Known> known_;
   std::uint64_t introduced_ = 0;
-  proto::Tally open_;                  // Only its launches.
+  proto::Tally open_;                  // Only its launches and capped sites.
   std::map<std::uint64_t, Row> rows_;  // By launch.
 };
 

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/pack.h"
-#include "main/known_bug.h"
 
 namespace headwater {
 namespace {
@@ -28,6 +27,7 @@ class RunHealthTest : public testing::Test {
         judgement.set_tokens(is_last ? last_tokens : 1000);
         if (is_last && outlier) *judgement.mutable_tally()->add_outliers() = *outlier;
         if (is_last) judgement.mutable_tally()->set_silent(silent);
+        if (is_last && reported_from) judgement.mutable_tally()->set_reported_from(*reported_from);
         judgement.mutable_tally()->set_size(size);
         judgement.mutable_tally()->add_steps(8);
         if (!std::isnan(loss)) judgement.mutable_tally()->set_loss(static_cast<float>(loss));
@@ -75,8 +75,9 @@ class RunHealthTest : public testing::Test {
   [[nodiscard]] std::size_t snapshot_bytes() const { return Pack(health_.evaluations()).size(); }
   [[nodiscard]] proto::RunHealth report() const { return health_.Report(kept_); }
 
-  std::uint64_t last_tokens = 1000;  // These four are of the last region.
+  std::uint64_t last_tokens = 1000;  // These five are of the last region.
   float silent = 0;
+  std::optional<std::uint64_t> reported_from;
   std::optional<proto::Outlier> outlier;
   std::vector<Vitals> sites;
   float size = 1;
@@ -373,7 +374,7 @@ TEST_F(RunHealthTest, ALongSlowRuinIsFoundAndKeepsItsEvidenceInBoundedMemory) {
   EXPECT_LT(snapshot_bytes(), 10'000);
 }
 
-TEST_F(RunHealthTest, KnownBugALargeSiteWithAFarLossCountsThoughTwoSmallOnesAreFurther) {
+TEST_F(RunHealthTest, ALargeSiteWithAFarLossCountsThoughTwoSmallOnesAreFurther) {
   for (const double tokens : {100, 100, 100, 100, 290, 16, 16}) {
     sites.push_back({std::to_string(sites.size()), tokens, 2, 1});
   }
@@ -385,18 +386,36 @@ TEST_F(RunHealthTest, KnownBugALargeSiteWithAFarLossCountsThoughTwoSmallOnesAreF
   for (Vitals& site : sites) site.loss = 20;
   Train(5, {20});
   ASSERT_TRUE(report().has_good_version());
-  KnownBug([&] { EXPECT_LE(report().good_version(), 50); });
+  EXPECT_LE(report().good_version(), 50);
 }
 
 // Regions report in every 30th version, by turns. The last one's loss is far after version 90.
-TEST_F(RunHealthTest, KnownBugAnOldLossVouchesForNoLaterVersion) {
+TEST_F(RunHealthTest, AnOldLossVouchesForNoLaterVersion) {
   for (int version = 1; version <= 120; ++version) {
     std::vector<double> losses(3, NAN);
     if (version % 10 == 0) losses[(version / 10 + 2) % 3] = version == 120 ? 20 : 2;
     Train(1, losses);
   }
   ASSERT_TRUE(report().has_good_version());
-  KnownBug([&] { EXPECT_LE(report().good_version(), 90); });
+  EXPECT_LE(report().good_version(), 90);
+  EXPECT_GE(report().good_version(), 80);
+}
+
+TEST_F(RunHealthTest, NorDoesThatOfASiteWhoseNeighboursGoOnReporting) {
+  Train(45, {2, 2});
+  reported_from = 42;
+  Train(40, {2, 2});
+  Train(5, {20, 20});
+  EXPECT_EQ(report().good_version(), 40);
+}
+
+TEST_F(RunHealthTest, ButASmallRegionsOldLossHoldsNothingBack) {
+  last_tokens = 50;
+  Train(45, {2, 2});
+  reported_from = 42;
+  Train(40, {2, 2});
+  Train(5, {20, 20});
+  EXPECT_EQ(report().good_version(), 80);
 }
 
 }  // namespace

@@ -3,7 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "main/known_bug.h"
+#include <random>
+
 #include "work/health.h"
 
 namespace headwater::regional {
@@ -55,11 +56,12 @@ class MeterTest : public testing::Test {
   }
 
   // The hub starts again, with a ledger that has some deltas of the site "odd".
-  void Restart() {
+  void Restart(std::uint64_t capped_deltas = 0) {
     TallyWriter writer;
     Books books;
-    for (std::uint64_t sequence = 1; sequence <= 5; ++sequence) {
-      writer.Add({"odd", 1, 1}, sequence, 1024, 2);
+    for (std::uint64_t sequence = 1; sequence <= 5 + capped_deltas; ++sequence) {
+      writer.Add({"odd", 1, 1}, sequence, sequence <= 5 ? 1024 : 10, 2);
+      if (sequence > 5) writer.NoteCapped("odd");
       proto::Judgement judgement;
       judgement.mutable_delta()->set_incarnation(1);
       judgement.mutable_delta()->set_sequence(sequence);
@@ -265,7 +267,7 @@ TEST_F(MeterTest, ASiteIsNotNamedBecauseItsPeersLag) {
   EXPECT_EQ(StatusOf("odd").reason, "");
 }
 
-TEST_F(MeterTest, KnownBugACapHoldsForASiteThatWorksInBursts) {
+TEST_F(MeterTest, ACapHoldsForASiteThatWorksInBursts) {
   meter.SetCaps({{"odd", 1000}});
   double tokens = 0;
   for (int round = 0; round < 80; ++round) {
@@ -273,17 +275,53 @@ TEST_F(MeterTest, KnownBugACapHoldsForASiteThatWorksInBursts) {
     tokens += static_cast<double>(Train(1, work).tokens);
   }
   EXPECT_GT(tokens, 0.9 * 80 * 1000);
-  KnownBug([&] { EXPECT_LT(tokens, 1.1 * 80 * 1000); });
+  EXPECT_LT(tokens, 1.1 * 80 * 1000);
 }
 
-TEST_F(MeterTest, KnownBugASoundSiteCountsInFullOnceALowCapIsRemoved) {
+TEST_F(MeterTest, ACapHoldsAtAnyPaceAndCostsASiteBelowItNothing) {
+  for (unsigned seed = 0; seed < 50; ++seed) {
+    std::mt19937 dice(seed);
+    meter = Meter(Seated);
+    meter.SetCaps({{"odd", 1000}, {"sound", 1000}});
+    Count("odd", {.step_tokens = 1});
+    for (int round = 0; round < 8; ++round) Count("sound", {.step_tokens = 250});
+    double allowed = 1000;
+    for (std::uint64_t round = 0; round < 200; ++round) {
+      const Work work{.step_tokens = 100'000,
+                      .seconds = dice() % 8 == 0 ? 5 : 0.01 * static_cast<double>(1 + dice() % 99),
+                      .step_s = 0.1 * static_cast<double>(1 + dice() % 9),
+                      .session = 1 + seed % 2 * round / 3};
+      allowed += 1000 * work.seconds - static_cast<double>(Count("odd", work).tokens);
+      ASSERT_GT(allowed, -2) << seed << " " << round;
+      const Work sound{.step_tokens = 490, .seconds = round % 4 == 3 ? 3.7 : 0.1, .step_s = 0.5};
+      ASSERT_EQ(Count("sound", sound).tokens, 980) << seed << " " << round;
+    }
+  }
+}
+
+TEST_F(MeterTest, ASoundSiteCountsInFullOnceALowCapIsRemoved) {
   const Work large{.step_tokens = 4096};
   ASSERT_EQ(Train(20, large).tokens, 8192);
   meter.SetCaps({{"odd", 80}});
   ASSERT_EQ(Train(20, large).tokens, 80);
   meter.SetCaps({});
-  const std::uint64_t tokens = Train(100, large).tokens;
-  KnownBug([&] { EXPECT_EQ(tokens, 8192); });
+  EXPECT_EQ(Train(1, large).tokens, 8192);
+  EXPECT_EQ(Train(100, large).tokens, 8192);
+}
+
+TEST_F(MeterTest, SoDoesItIfTheCapWasRemovedWhileTheHubWasDown) {
+  peers.clear();
+  Restart(/*capped_deltas=*/10);
+  EXPECT_EQ(Train(1).tokens, 1024);
+  EXPECT_EQ(Train(1, kMiscount).tokens, 1024);
+}
+
+TEST_F(MeterTest, AJumpThatWasAbsurdBeforeACapStillIsAfterIt) {
+  Train(5);
+  meter.SetCaps({{"odd", 20'000}});
+  ASSERT_EQ(Train(30, kMiscount).tokens, 20'000);
+  meter.SetCaps({});
+  EXPECT_EQ(Train(1, kMiscount).tokens, 1024);
 }
 
 }  // namespace

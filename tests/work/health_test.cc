@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
 namespace headwater {
 namespace {
 
@@ -47,6 +49,39 @@ TEST(Health, ASiteIsSilentUntilItsFirstLossAndOnceItsNextIsOverdue) {
   };
   EXPECT_EQ(follow("always", "LLL...L"), "LLL.ssL");
   EXPECT_EQ(follow("seldom", "..L...L..L"), "ssL...L..L");
+}
+
+TEST(Health, ADeltaNamesTheOldestReportOfTheSitesThatAreBetweenTwo) {
+  LossCadence cadence;
+  cadence.OnLoss("mute", 1);
+  cadence.OnLoss("seldom", 5);
+  cadence.OnLoss("often", 8);
+  std::vector<Vitals> sites{{.member = "mute", .silent = 1}, {"seldom"}, {"often"}};
+  EXPECT_EQ(cadence.OldestReport(sites), 5);
+  sites[1].loss = 2;
+  EXPECT_EQ(cadence.OldestReport(sites), 8);
+  sites[2].loss = 2;
+  EXPECT_EQ(cadence.OldestReport(sites), std::nullopt);
+}
+
+TEST(Health, TheLedgerHasTheWholeShareOfFarLosses) {
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    std::mt19937 dice(seed);
+    const auto often = [&](double usual) {
+      return usual * (dice() % 3 == 0 ? static_cast<double>(1 + dice() % 9) : 1);
+    };
+    std::vector<Vitals> sites(1 + seed % 30);
+    for (Vitals& site : sites) site = {.tokens = often(100), .loss = often(2.01), .size = often(1)};
+    const Health health = HealthOf(sites);
+    proto::Tally tally;
+    Write(health, tally);
+    double missing = -tally.silent();
+    for (const Vitals& site : sites)
+      missing += IsFarLoss(*site.loss, *health.loss) ? site.tokens / health.tokens : 0;
+    for (const proto::Outlier& site : tally.outliers())
+      missing -= IsFarLoss(site.loss(), *health.loss) ? site.share() : 0;
+    EXPECT_NEAR(missing, 0, 1e-6) << seed;
+  }
 }
 
 TEST(Health, TheLedgerHasTheShareOfSilentTokens) {

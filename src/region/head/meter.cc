@@ -19,6 +19,8 @@ constexpr double kFar = 5;
 constexpr std::size_t kPrecedents = 16;
 // Updates. Steps that compile are slow too, and stay in a site's mean for some dozens more.
 constexpr std::size_t kProbation = 64;
+// A capped site can save the time of so many updates for a burst.
+constexpr double kSavedUpdates = 16;
 constexpr double kShortestSeconds = 1e-6;
 
 Precedent PrecedentOf(const SiteUpdate& update, double seconds) {
@@ -69,10 +71,8 @@ void Meter::Count(SiteUpdate& update, Instant now) {
   // A site's step time is a mean, and lags behind a larger batch. The hub's clock doesn't.
   double seconds = std::max(kShortestSeconds, static_cast<double>(update.steps) * update.step_s);
   const std::uint64_t session = update.sources.at(0).session;
-  if (std::exchange(site.session, session) == session) {
-    seconds = std::max(seconds, ToSeconds(now - site.delivered_at));
-  }
-  site.delivered_at = now;
+  const double waited_s = ToSeconds(now - std::exchange(site.delivered_at, now));
+  if (std::exchange(site.session, session) == session) seconds = std::max(seconds, waited_s);
   site.claimed = update.claimed = PrecedentOf(update, seconds).throughput;
   std::erase_if(site.precedents,
                 [&](const Precedent& each) { return each.throughput.unit != update.unit; });
@@ -82,12 +82,16 @@ void Meter::Count(SiteUpdate& update, Instant now) {
   bool is_excused = false;
   if (cap != caps_.end()) {
     site.distrusted_for = 0;
-    Cap(site, update, seconds, cap->second);
-  } else if (site.precedents.size() >= kLeastPrecedents) {
-    is_excused = HoldBack(site, update, seconds);
+    Cap(site, update, seconds, waited_s, cap->second);
+    update.capped = claims != std::pair(update.tokens, update.steps);
+  } else {
+    site.unused_s.reset();
+    is_excused = site.precedents.size() >= kLeastPrecedents && HoldBack(site, update, seconds);
   }
   site.excused_for = is_excused ? site.excused_for + 1 : 0;
-  if (site.distrusted_for == 0 && (!is_excused || site.excused_for > kProbation)) {
+  // What a cap lets through says nothing of what the site can do.
+  if (!update.capped && site.distrusted_for == 0 &&
+      (!is_excused || site.excused_for > kProbation)) {
     site.precedents.push_back(PrecedentOf(update, seconds));
   }
   if (site.precedents.size() > kPrecedents) site.precedents.pop_front();
@@ -140,9 +144,15 @@ bool Meter::HoldBack(Site& site, SiteUpdate& update, double seconds) const {
   return false;
 }
 
-void Meter::Cap(const Site& site, SiteUpdate& update, double seconds, double tokens_s) const {
-  if (site.claimed.tokens_s() <= tokens_s) return;
-  update.tokens = AtMost(update.tokens, seconds * tokens_s);
+// Only the clock adds to a site's time, since a slow step is in the mean step time too.
+void Meter::Cap(Site& site, SiteUpdate& update, double seconds, double waited_s,
+                double tokens_s) const {
+  const double has_s = site.unused_s ? *site.unused_s + std::min(waited_s, seconds) : seconds;
+  const std::uint64_t claimed = update.tokens;
+  update.tokens = AtMost(claimed, std::min(has_s, seconds) * tokens_s);
+  site.unused_s = std::clamp(has_s - static_cast<double>(update.tokens) / tokens_s, -seconds,
+                             kSavedUpdates * seconds);
+  if (update.tokens == claimed) return;
   const double peers_s = Peers(update.unit, &site).steps_s;
   if (peers_s > 0 && site.claimed.steps_s > kAbsurd * peers_s) LowerSteps(update, seconds, peers_s);
 }

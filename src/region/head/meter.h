@@ -42,13 +42,15 @@ class Meter {
     std::optional<double> counted_s;  // The tokens a second, if they were lowered.
     std::size_t distrusted_for = 0;   // Updates.
     std::size_t excused_for = 0;      // Updates in a row.
+    std::optional<double> unused_s;   // Under a cap: the time that no tokens have counted for yet.
   };
 
   // The median of those who count in `unit`. Zeros if there is none.
   [[nodiscard]] Throughput Peers(Unit unit, const Site* except) const;
   // Returns whether the update is an absurd jump that only its slow steps excuse.
   bool HoldBack(Site& site, SiteUpdate& update, double seconds) const;
-  void Cap(const Site& site, SiteUpdate& update, double seconds, double tokens_s) const;
+  // `waited_s` is the time since the site's last update, by the hub's clock.
+  void Cap(Site& site, SiteUpdate& update, double seconds, double waited_s, double tokens_s) const;
 
   SiteCaps caps_;
   std::function<bool(const std::string&)> seated_;

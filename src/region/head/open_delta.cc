@@ -317,6 +317,8 @@ UpdateOutcome OpenDelta::Take(const Entry& entry, double scale, std::uint64_t ve
   open.steps += entry.weight.claim * scale * ContributionOf(update).steps;
   open.counted_steps += entry.factor() * scale * ContributionOf(update).steps;
   tally_.Add(LaunchOf(update), update.sources.at(0).update, update.tokens, update.steps);
+  if (update.capped) tally_.NoteCapped(update.site);
+  if (update.loss) cadence_.OnLoss(update.site, update.base_version);
   for (const proto::Trained& places : update.trained) data::Add(places, trained_);
   return {.site = update.site,
           .sources = update.sources,
@@ -363,6 +365,7 @@ ClosedDelta OpenDelta::Close(std::uint64_t version) {
     AddRecord(name, closed.tally);
   }
   Write(HealthOf(sites), closed.tally);
+  if (const auto from = cadence_.OldestReport(sites)) closed.tally.set_reported_from(*from);
   ++sequence_;
   ++unjudged_;
   after_unjudged_ = std::max({after_unjudged_, newest_, version}) + 1;
