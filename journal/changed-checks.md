@@ -451,3 +451,17 @@ Of 93 such closings in `history_test` and the simulator, 85 were within 0.0005 o
 | Check | What changed | Why it is as strict |
 |---|---|---|
 | `Jury.*`, and `test_broken_sites.py` | Every site's noise is now larger in some rows than in others, as in real gradients. No expectation, length or seed changed | Even noise is what [a sound site adds for privacy](bugs/privacy-noise-is-quarantined.md), so the tests demanded its quarantine. The sound sites are uneven too, so the new condition spares none of them. The old fault is an expected failure |
+
+## Drains in the ledger
+
+[Only `resume` ends a drain](bugs/drain-ends-without-resume.md), so the tests that pinned the old rule now pin the new one.
+
+| Check | Change |
+|---|---|
+| `test_a_stop_ends_a_drain_also_while_the_head_waits_for_a_stripe` | Demands the opposite, under the name `test_a_drain_outlasts_a_stop_while_the_head_waits_for_a_stripe` |
+| `test_a_drain_outlasts_crashes_and_resume_says_so` | `resume` now succeeds while a hub is down, and that hub must train when it returns |
+| `test_a_drain_names_a_dead_regions_last_work_and_fails_for_a_live_one_out_of_reach` | A hub that the command can't reach is now drained through the ledger. So the command must succeed, and that hub must be at rest |
+| `test_no_command_takes_another_hub_at_the_same_address_for_the_named_one` | `resume` succeeds, since the named hub does resume. The test now also checks that hub, and the other after each command |
+| Tests and `tests/package/guest.sh` that start a drained run and expect versions | Run `resume` first |
+| `test_a_restarted_hub_is_not_at_rest_before_its_earlier_work_is_judged` | Unchanged, but its first `drain` now fails for want of a majority, before the rule that it was written for |
+| The drains of `--kind life`, and the mutant `a-spare-keeps-its-drain` | Deleted with the file that they checked. `Drains.NoFaultEndsOne` checks the ledger's drains |

@@ -104,6 +104,16 @@ groups:
           summary: "{{ $labels.region }} has lost over half of its sites"
           action: "`headwater status --region {{ $labels.region }}` says why each one went."
 
+      - alert: HeadwaterDrainForgotten
+        expr: >
+          sum by (run, region) (headwater_sites{state=~"training|slow"}) > 0
+          and on (run, region) headwater_drained == 1
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "Sites train in {{ $labels.region }}, but its hub is drained and takes no updates"
+          action: "Run `headwater resume`, or have the sites save a checkpoint and leave."
+
       - alert: HeadwaterUpdatesRefused
         expr: rate(headwater_refused_updates_total[5m]) > 0
         for: 10m

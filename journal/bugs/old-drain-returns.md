@@ -12,7 +12,6 @@ down would resume when it started, which one that had crashed didn't.
 time. So the mark holds the highest incarnation that this machine's own starts can account for, and a higher grant ends the drain. `resume` now says
 to run it again for a hub that is down.
 
-A drain still ends with a stop, a reboot or a takeover, as the manual says. Keeping it in the ledger would change that, but upgrades and `restripe`
-rely on hubs that start undrained.
+That mark is gone, since [the ledger now records drains](drain-ends-without-resume.md).
 
 **Test.** The first four tests of `tests/cli/test_drains.py`.

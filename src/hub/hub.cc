@@ -14,7 +14,6 @@
 #include "hub/background_log.h"
 #include "hub/copies/keeper.h"
 #include "hub/copies/lender.h"
-#include "hub/drain_mark.h"
 #include "hub/history_mark.h"
 #include "hub/life/life_cycle.h"
 #include "hub/lobby.h"
@@ -107,8 +106,7 @@ class Machine final : public Hub {
     const std::scoped_lock lock(mutex_);
     if (turn_ != Turn::kAwaited || life_.over()) return true;
     if (!heads || !has_spare) {
-      // A new start would end a drain.
-      turn_ = heads && host_ != nullptr && !host_->status().drained ? Turn::kSkipped : Turn::kOver;
+      turn_ = heads && host_ != nullptr ? Turn::kSkipped : Turn::kOver;
     } else if (host_ != nullptr ? host_->AskForTurn() : Clock::now() >= may_start_until_) {
       turn_ = Turn::kOver;
     }
@@ -257,7 +255,6 @@ class Machine final : public Hub {
     gathering.own.store = *std::move(store);
     gathering.own.rounds = kept_rounds_;
     const JournalContents& journal = gathering.journal = gathering.own.store->TakeContents();
-    if (journal.trust == DiskTrust::kFormatted) DrainMark::Remove(options_.runtime_dir);
     // The first entries only grant incarnations, but a mistake shows before any of them.
     const bool new_run = journal.trust != DiskTrust::kNone && journal.manifests.empty() &&
                          journal.snapshot.index == 0;
@@ -352,7 +349,6 @@ class Machine final : public Hub {
   }
 
   void Do(LifeCycle::StopListening /*stop*/) { spare_port_.reset(); }
-  void Do(LifeCycle::ForgetDrain /*forget*/) const { DrainMark::Remove(options_.runtime_dir); }
   void Do(LifeCycle::Withdraw withdraw) { peers_->Withdraw(withdraw.stint); }
   void Do(LifeCycle::Supersede supersede) { peers_->Supersede(supersede.stint); }
   void Do(const LifeCycle::Exit& exit) const { options_.on_fatal(exit.cause); }

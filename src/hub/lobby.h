@@ -65,7 +65,9 @@ class Lobby final : private HubView, private StripeView, private regional::SiteC
     return NotReady();
   }
   Error NotReady() { return CannotAnswerYet(assignment_.monitor.status().waiting_for); }
-  Result<Rest> Drain(bool /*drained*/) override { return NotReady(); }
+  Result<proto::Answer::Rest> Rest(const proto::Question::Rest& /*question*/) override {
+    return NotReady();
+  }
   Status Vouch() override { return NotReady(); }
   Result<bool> Record(const proto::Evaluation& /*evaluation*/) override { return NotReady(); }
   Result<Held> Hold(std::uint64_t /*version*/) override { return NotReady(); }

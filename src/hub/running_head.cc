@@ -13,7 +13,6 @@
 #include "base/try.h"
 #include "global/head/head.h"
 #include "global/head/idle_region.h"
-#include "hub/drain_mark.h"
 #include "hub/history_mark.h"
 #include "hub/life/head_life.h"
 #include "hub/machines/order_lines.h"
@@ -40,7 +39,6 @@ class RunningHead final : private HubView, public StripeHost {
 
   Status Start(JournalContents journal) {
     const HubOptions& options = assignment().options;
-    if (assignment().peers.InheritsDrain()) HW_TRY(drain_mark_.Set(true));
     CallWitnesses(journal);
     HW_TRY(Open());
     head_.emplace(
@@ -64,8 +62,6 @@ class RunningHead final : private HubView, public StripeHost {
     options.live->Hear(head_->voter_desk().voters());
     life_.OnProgress({.votes = head_->agreement().may_vote()});
     Take(links_->crew().TakeTurn().value());
-    assignment().peers.NoteDrain(assignment().stint, drain_mark_.drained());
-    if (drain_mark_.drained()) Control([this] { head_->Drain(true, /*is_inherited=*/true); });
     Run();
     return {};
   }
@@ -102,7 +98,6 @@ class RunningHead final : private HubView, public StripeHost {
   };
 
   void Finish(bool returns) {
-    drain_mark_.Retire();
     Control([this, returns] { head_->Leave(returns); });
     const std::scoped_lock lock(mutex_);
     life_.OnLeave();
@@ -275,7 +270,6 @@ class RunningHead final : private HubView, public StripeHost {
     SettleAll();
     has_turn_ = head_->has_turn();
     assignment().options.live->Hear(head_->voter_desk().voters());
-    if (drain_mark_.EndsWith(head_->incarnation())) head_->Drain(false);
     if (shift_.region != nullptr) {
       shift_.region->SetOtherRegions(
           head_->agreement().ledger().ClaimsBeside(assignment().options.self));
@@ -490,20 +484,23 @@ class RunningHead final : private HubView, public StripeHost {
     });
   }
 
-  Result<Rest> Drain(bool drained) override {
-    return Ask([this, drained]() -> Result<Rest> {
+  Result<proto::Answer::Rest> Rest(const proto::Question::Rest& question) override {
+    return Ask([this, question]() -> Result<proto::Answer::Rest> {
       if (shift_.region == nullptr) return NotReady();
-      HW_TRY(drain_mark_.Set(drained));
-      assignment().peers.NoteDrain(assignment().stint, drained);
-      const bool was_drained = head_->intake() == Intake::kLeavingSites;
-      head_->Drain(drained);
+      if (question.has_wish()) head_->drains().Ask(question.wish());
+      if (question.closes()) head_->AskToClose();
       const std::optional<Version>& served = head_->served();
       const std::optional<std::uint64_t> chosen = head_->agreement().ledger().version();
       const bool level =
           whole() && (served ? std::optional(served->number) : std::nullopt) == chosen;
       // Only its grant settles the deltas of the process before it.
       const bool settled = head_->at_rest() && head_->incarnation() != 0;
-      return Rest{level && settled, chosen, was_drained, head_->unclosed()};
+      proto::Answer::Rest rest;
+      rest.set_reached(level && settled);
+      if (chosen) rest.set_version(*chosen);
+      rest.set_unclosed(head_->unclosed());
+      *rest.mutable_drains() = head_->agreement().ledger().drains();
+      return rest;
     });
   }
 
@@ -565,7 +562,6 @@ class RunningHead final : private HubView, public StripeHost {
   std::atomic<bool> has_turn_ = false;
   Lines lines_;  // Of the last shift.
 
-  DrainMark drain_mark_{assignment().options.runtime_dir};
   std::mutex mutex_;                     // For the next four.
   std::unique_ptr<SiteService> region_;  // Null unless the shift has every stripe.
   std::string lacking_;

@@ -189,9 +189,12 @@ void ExplainState(const Picture& picture, Diagnosis& found) {
     return region.hub().recovered() && !region.hub().drained();
   };
   if (own.drained() && NamesWhere(picture, takes_updates).empty() && Lingering(picture).empty()) {
-    return Conclude(found, "drained",
-                    "`headwater drain` has told the hubs to take no more updates.",
-                    "Stop the hubs, or go on with `headwater resume`.");
+    return Conclude(
+        found, "drained",
+        fmt::format(
+            "`headwater drain` has told the hubs to take no more updates.{}",
+            found.working_sites > 0 ? " Sites train on, and their steps reach no version." : ""),
+        "Go on with `headwater resume`. Nothing else ends a drain, not even a restart.");
   }
   const bool overdue = IsOverdue(found.version_age_s.value_or(0), found.period_s);
   const bool all_heard = NamesWhere(picture, std::not_fn(&Region::has_hub)).empty();

@@ -17,11 +17,13 @@ def test_no_command_takes_another_hub_at_the_same_address_for_the_named_one(tmp_
         [north], [west] = hubs.site_addresses("north"), hubs.site_addresses("west")
         file.write_text(file.read_text().replace(west, north))
 
-        for command in ("drain", "resume", "vouch"):
+        # A drain and its end go by the ledger, so they reach west all the same.
+        for command, code in (("drain", 1), ("resume", 0), ("vouch", 1)):
             done = call(command, inside, "--region=west")
-            assert done.returncode == 1
+            assert done.returncode == code
             assert 'it is the hub of "north"' in done.stdout + done.stderr
-        assert not hubs.status("north")["drained"]
+            eventually(lambda at=command: hubs.status("west")["drained"] == (at == "drain"))
+            assert not hubs.status("north")["drained"]
         assert "not confirmed by west" in refusal("revoke", inside, "--region=north", "--shared")
 
         hubs.kill("east", "north")

@@ -44,6 +44,7 @@ def test_rot_on_every_replica_is_repaired_at_a_start_and_by_the_scrub(hubs):
     rot_all(hubs)
     assert "damaged" in refusal("verify", disk(hubs, "north"))
     hubs.serve_all()
+    output("resume", hubs.folder, "--timeout-s=120")
     for region in REGIONS:
         hubs.advance(region)
     assert objects("ledger", hubs.folder)[: len(before)] == before

@@ -5,8 +5,8 @@ import shutil
 import subprocess
 
 import pytest
-from command import BIN, eventually, objects, output, refusal
-from hubs import Hubs, SufferingHub
+from command import BIN, call, eventually, objects, output, refusal
+from hubs import Hubs, SharingHubs, SufferingHub
 
 
 @pytest.fixture
@@ -75,26 +75,77 @@ def test_a_drain_does_not_outlast_starting_over(tmp_path):
         hubs.advance("north")
 
 
-def test_a_drain_outlasts_crashes_and_resume_says_so(tmp_path):
+def test_a_drain_outlasts_crashes_and_a_hub_that_is_down_learns_of_its_end(tmp_path):
     with Hubs(tmp_path, "beat = 0.3") as hubs:
         hubs.begin("north")
         output("drain", hubs.folder)
         for _ in range(2):
             hubs.kill("north")
-            assert "starts drained" in refusal("resume", hubs.folder)
             grants = count_grants(hubs)
             hubs.serve("north")
             eventually(lambda grants=grants: count_grants(hubs, "north") > grants)
             assert hubs.status("north")["drained"]
+        hubs.kill("north")
+        assert "north: it resumes once it hears" in output("resume", hubs.folder, "--timeout-s=60")
+        hubs.serve("north")
+        hubs.advance("north")
+
+
+def test_a_drain_outlasts_the_stop_of_a_worker(tmp_path):
+    with SufferingHub(tmp_path, stripes=2, spares=1) as hub:
+        hub.train()
+        output("drain", hub.folder)
+        hub.stop("north@1")
+        hub.logs(2, "holding stripe 1")
+        eventually(lambda: hub.status().get("version"))
+        assert all(hub.status()["drained"] for _ in range(200))
+
+
+def test_a_drain_outlasts_reboots_and_a_lost_disk_and_status_says_what_ends_it(tmp_path):
+    with Hubs(tmp_path, "beat = 0.3") as hubs:
+        hubs.begin("north")
+        output("drain", hubs.folder)
+        closing = hubs.status("north")["version"]
+        for region in hubs.regions:
+            hubs.stop(region)
+            shutil.rmtree(hubs.root / f"{region}.run")
+        hubs.serve_all()
+        eventually(lambda: all(hubs.status(region).get("voting") for region in hubs.regions))
+        hubs.kill("north")
+        shutil.rmtree(hubs.home("north") / "data")
+        hubs.serve("north")
+        eventually(lambda: (own := hubs.status("north")).get("voting") and own["version"])
+        eventually(lambda: "Sites train on" in call("status", hubs.folder).stdout)
+        said = call("status", hubs.folder).stdout
+        assert "`headwater resume`" in said
+        assert "by an order of 20" in said
+        assert hubs.status("north")["version"] == closing
         output("resume", hubs.folder)
         hubs.advance("north")
+
+
+def test_a_new_region_begins_drained_only_while_the_whole_run_is(tmp_path):
+    with SharingHubs(tmp_path, "beat = 0.3", regions=["north"]) as hubs:
+        hubs.begin("north")
+
+        def begins_drained(region):
+            output("add-region", hubs.folder, f"--region={region}", "--budget-mbit-s=500")
+            hubs.serve(region)
+            eventually(lambda: hubs.status(region).get("version"))
+            return hubs.status(region)["drained"]
+
+        output("drain", hubs.folder)
+        assert begins_drained("east")
+        for region in ("north", "east"):
+            assert output("resume", hubs.folder, "--region", region) == f"{region}: resumed\n"
+        assert not begins_drained("south")
 
 
 def count_grants(hubs, region="east"):
     return sum(len(one["grants"]) for one in objects("ledger", hubs.folder, "--region", region))
 
 
-def test_a_stop_ends_a_drain_also_while_the_head_waits_for_a_stripe(tmp_path):
+def test_a_drain_outlasts_a_stop_while_the_head_waits_for_a_stripe(tmp_path):
     with Hubs(tmp_path, "beat = 0.3", stripes=2, regions=["north"]) as hubs:
         hubs.begin("north")
         output("drain", hubs.folder)
@@ -102,6 +153,8 @@ def test_a_stop_ends_a_drain_also_while_the_head_waits_for_a_stripe(tmp_path):
         eventually(lambda: hubs.status("north").get("recovered") is False)
         hubs.stop("north")
         hubs.serve_all()
+        assert eventually(lambda: (own := hubs.status("north")).get("version") and own)["drained"]
+        output("resume", hubs.folder)
         hubs.advance("north")
 
 

@@ -6,23 +6,11 @@ from pathlib import Path
 
 import numpy as np
 from backups import STORED, ShapedRun, back_up
-from command import eventually, output
+from command import output
 from headwater import ArraySite
-from hubs import SufferingHub
 from known_bug import known_bug
 from local_run import LocalRun
 from safetensors.numpy import save_file
-
-
-def test_a_drain_outlasts_the_stop_of_a_worker(tmp_path):
-    with SufferingHub(tmp_path, stripes=2, spares=1) as hub:
-        hub.train()
-        output("drain", hub.folder)
-        hub.stop("north@1")
-        hub.logs(2, "holding stripe 1")
-        eventually(lambda: hub.status().get("version"))
-        with known_bug("a worker's stop is taken for the hub's"):
-            assert all(hub.status()["drained"] for _ in range(200))
 
 
 def test_a_backup_from_a_hubs_own_folder_has_the_models_files(tmp_path):

@@ -1,7 +1,7 @@
 """The hubs' known issues that need processes. A test moves to its subject's file with its fix."""
 
 import pytest
-from command import call, eventually, output
+from command import call, eventually
 from headwater import HeadwaterError, Reader
 from hubs import SharingHubs, SufferingHub
 from known_bug import known_bug
@@ -36,17 +36,6 @@ def test_a_run_of_one_voter_gains_another(tmp_path):
         done = call("promote", hubs.folder, "--region=east", "--timeout-s=60")
         with known_bug("an old copy of the lone voter's disk could then fork the run"):
             assert done.returncode == 0, done.stderr
-
-
-def test_a_drain_outlasts_a_restart(tmp_path):
-    with SharingHubs(tmp_path, "beat = 0.3", regions=["north"]) as hubs:
-        hubs.begin("north")
-        output("drain", hubs.folder, "--timeout-s=60")
-        hubs.stop("north")
-        hubs.serve("north")
-        eventually(lambda: hubs.status("north").get("version"))
-        with known_bug("a drain is only a mark in the runtime folder"):
-            assert hubs.status("north")["drained"]
 
 
 def test_a_hold_outlasts_a_restart(tmp_path):

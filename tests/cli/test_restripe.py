@@ -117,6 +117,8 @@ def test_a_drained_run_goes_on_with_other_stripes(tmp_path, before, after):
         hubs.serve_all()
         eventually(lambda: all(hubs.status(r).get("version") == old["version"] for r in REGIONS))
         assert objects("ledger", hubs.folder)[: len(ledger)] == ledger
+        assert "`headwater resume`" in call("status", hubs.folder).stdout
+        output("resume", hubs.folder, "--timeout-s=120")
         hubs.site("bergen", "north", values=VALUES)
         for region in REGIONS:
             hubs.advance(region, 4)
@@ -144,6 +146,7 @@ def test_a_run_that_ends_with_a_restore_goes_on_though_one_hub_missed_it(tmp_pat
         for region in REGIONS:
             eventually(lambda r=region: hubs.status(r).get("version") == undo + 1)
             assert digest_of(hubs, undo + 1, region) == digest_of(hubs, pinned, region) == digest
+        output("resume", hubs.folder, "--timeout-s=120")
         hubs.site("bergen", "north", values=VALUES)
         hubs.advance("west")
         output("restore", hubs.folder, undo)
@@ -199,6 +202,7 @@ def test_a_hub_that_stopped_in_the_midst_of_a_version_is_restriped_after_another
         hubs.serve_all()
         eventually(lambda: hubs.status("west").get("version") == version)
         assert digest_of(hubs, version, "west") == digest
+        output("resume", hubs.folder, "--timeout-s=120")
         hubs.site("bergen", "north")
         hubs.advance("west")
         assert "damage" not in output("status", hubs.folder)

@@ -69,7 +69,7 @@ def test_a_rolling_restart_loses_no_version_and_no_receipted_update(hubs):
     print(f"longest gap {max(b - a for a, b in pairwise(times)):.2f} s in {len(times)} versions")
 
 
-def test_a_drained_run_rests_until_it_is_resumed_or_started(hubs):
+def test_a_drained_run_rests_until_it_is_resumed(hubs):
     assert output("drain", hubs.folder).count("at rest on version") == len(REGIONS)
     assert_all_judged(hubs)
     at_rest, deltas = objects("ledger", hubs.folder), receipted(hubs)
@@ -97,6 +97,7 @@ def test_a_drained_run_rests_until_it_is_resumed_or_started(hubs):
         for stripe in range(hubs.stripes):
             hubs.stop(hubs.machine(region, stripe))
     hubs.serve_all()
+    output("resume", hubs.folder, "--timeout-s=60")
     await_receipts(hubs)
     output("drain", hubs.folder)
     assert objects("ledger", hubs.folder)[: len(at_rest)] == at_rest

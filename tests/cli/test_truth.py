@@ -42,7 +42,7 @@ def test_an_export_is_never_older_than_what_was_acknowledged_unless_asked(hubs, 
     assert exported(hubs.folder, out, "--allow-old") >= acknowledged
 
 
-def test_a_drain_names_a_dead_regions_last_work_and_fails_for_a_live_one_out_of_reach(hubs):
+def test_a_drain_names_a_dead_regions_last_work_and_reaches_a_live_one_through_the_others(hubs):
     hubs.site("oslo", "north")
     eventually(lambda: hubs.events("oslo", "receipt"))
     file = hubs.folder / "cluster.toml"
@@ -50,10 +50,13 @@ def test_a_drain_names_a_dead_regions_last_work_and_fails_for_a_live_one_out_of_
     file.write_text(
         text.replace(f'0.1:{hubs.site_port("west")}"', f'0.2:{hubs.site_port("west")}"')
     )
-    said = eventually(lambda: re.search("west .*", refusal("drain", hubs.folder, "--wait-s=3")))
-    assert "takes part in the run" in said[0]
+    eventually(lambda: "3 of 3" in output("status", hubs.folder))
+    said = output("drain", hubs.folder)
+    assert "west: at rest, as another hub hears" in said
+    assert "lacks" not in said
     file.write_text(text)
-    assert "west: it wasn't drained" in output("resume", hubs.folder)
+    assert hubs.status("west")["waiting_for"].startswith("it is drained")
+    assert "west: resumed" in output("resume", hubs.folder)
     assert "nothing was drained" in refusal("resume", hubs.folder)
 
     hubs.advance("north")

@@ -108,8 +108,10 @@ bool ScriptedRun::Advance(std::uint64_t versions) {
 }
 
 bool ScriptedRun::Drain() {
-  for (const RegionId region : Running()) head(region).Drain(true);
+  for (RegionId region = 0; region < world_.regions(); ++region)
+    world_.region(region).drained = true;
   return Until([this] {
+    for (const RegionId region : Running()) head(region).AskToClose();
     return std::ranges::all_of(Running(), [this](RegionId region) {
       const Head& hub = head(region);
       return hub.at_rest() && !hub.unclosed() && hub.serving() &&
@@ -119,7 +121,8 @@ bool ScriptedRun::Drain() {
 }
 
 void ScriptedRun::Resume() {
-  for (const RegionId region : Running()) head(region).Drain(false);
+  for (RegionId region = 0; region < world_.regions(); ++region)
+    world_.region(region).drained = false;
 }
 
 Status ScriptedRun::Wish(RegionId region, proto::Wish::Kind kind, VersionNumber version) {

@@ -62,7 +62,7 @@ class ThinStopTest : public testing::Test {
  protected:
   void SetUp() override {
     ASSERT_TRUE(run_.Advance(3));
-    run_.head(kThin).Drain(true);
+    run_.world().region(kThin).drained = true;
     ASSERT_TRUE(run_.Until([this] { return run_.head(kThin).at_rest(); }));
     ASSERT_TRUE(run_.Advance(2));
   }

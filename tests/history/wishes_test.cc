@@ -57,7 +57,6 @@ void LeaveOneHolder(ScriptedRun& run, VersionNumber& recent) {
   ASSERT_TRUE(run.Advance(3 * kEvery + 2) && run.Drain());
   for (const RegionId region : {1, 2}) {
     run.ReplaceDisk(region);
-    run.head(region).Drain(true);
     ASSERT_TRUE(run.Until([&] { return run.head(region).agreement().voting(); }) && run.Drain());
   }
   recent = run.head(0).history().List()->first_recent() + 1;

@@ -75,6 +75,19 @@ tests:
           - {labels: '{alertname="HeadwaterCredentialExpiring",region="bad"}', value: 1}
           - {labels: '{alertname="HeadwaterOverBudget",region="bad"}', value: 1}
 
+  - name: a drain pages only while sites train
+    interval: 1m
+    input_series:
+      - {series: 'headwater_drained{region="bad"}', values: 1x20}
+      - {series: 'headwater_sites{region="bad",state="training"}', values: 8x20}
+      - {series: 'headwater_drained{region="good"}', values: 1x20}
+      - {series: 'headwater_sites{region="good",state="training"}', values: 8x5 0x14}
+    promql_expr_test:
+      - expr: count by (alertname, region) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="HeadwaterDrainForgotten",region="bad"}', value: 1}
+
   - name: a process that keeps dying before it is ready fires, though some scrapes miss it
     interval: 1m
     input_series:

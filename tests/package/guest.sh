@@ -95,6 +95,7 @@ second_boot() {
   echo "ok: a reboot empties the counter"
   systemctl stop 'other-*'
   start_others
+  eventually headwater resume "$run"
   eventually is_past north "$(cat version)"
   if journalctl -u headwater | grep 'refuses BBR'; then false; fi
   echo "ok: the drained run goes on, with BBR"

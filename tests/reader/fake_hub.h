@@ -136,7 +136,9 @@ class FakeHub final : public HubView {
   Result<proto::Answer::Acknowledged> Acknowledged(Duration /*patience*/) override {
     return Error{ErrorCode::kUnavailable, "it has no peers"};
   }
-  Result<Rest> Drain(bool /*drained*/) override { return Rest{}; }
+  Result<proto::Answer::Rest> Rest(const proto::Question::Rest& /*question*/) override {
+    return proto::Answer::Rest();
+  }
   std::string ClusterFile() override { return ""; }
   Result<std::uint64_t> Origin() override {
     if (origin == 0) return CannotAnswerYet("it has no ledger");

@@ -170,8 +170,9 @@ void Nemesis::Drain() {
   if (!world_.machine(host).process) return;
   const Duration duration = Outage();
   world_.Trace(host, "== is drained" + For(duration));
-  world_.AfterOn(host, {}, [](Process& process) { process.Drain(true); });
-  world_.AfterOn(host, duration, [](Process& process) { process.Drain(false); });
+  Region& region = world_.region(world_.RegionOf(host));
+  region.drained = true;
+  world_.After(duration, [&region] { region.drained = false; });
 }
 
 bool Nemesis::KillMinority() {

@@ -1,6 +1,7 @@
 #include "sim/whole_hub.h"
 
 #include "global/head/bulk_message.h"
+#include "ledger/drains.h"
 #include "sim/wire.h"
 
 namespace headwater::sim {
@@ -82,11 +83,20 @@ void WholeHub::OnTick() {
       World& world = member.place.world;
       if (world.now() >= world.machine(member.place.host).hung_until) region_->Train();
       if (world.now() < wish_until_ && head_->serving()) std::ignore = head_->history().Ask(wish_);
+      WishDrains();
       head_->OnTick();
     }
     member.stripe->OnTick();
     Settle(member.place.stripe);
   }
+}
+
+void WholeHub::WishDrains() {
+  const proto::Drains& known = agreement().ledger().drains();
+  proto::Drains wish = known;
+  for (RegionId region = 0; region < world_.regions(); ++region)
+    wish = WishFor(wish, BitOf(region), world_.region(region).drained);
+  if (wish.regions() != known.regions()) head_->drains().Ask(wish);
 }
 
 void WholeHub::OnMessage(StripeId stripe, RegionId from, const std::string& message) {

@@ -32,7 +32,6 @@ class WholeHub : public WanProcess {
   bool Leave() override;
   [[nodiscard]] bool finished() const override { return region_->all_judged(); }
   [[nodiscard]] bool superseded() const override { return head().superseded(); }
-  void Drain(bool drained) override { head_->Drain(drained); }
   void Wish(Random& random) override;
   void WishVoters(const proto::VoterWish& wish) override {
     if (head_->serving()) std::ignore = head_->voter_desk().Ask(wish);
@@ -68,6 +67,7 @@ class WholeHub : public WanProcess {
   };
 
   void MakeStripes();
+  void WishDrains();
   void ChangeShift();
   void SendOrders(StripeId to, const proto::StripeOrders& orders);
   void SendReport(StripeId from, const proto::StripeReport& report);

@@ -40,7 +40,6 @@ class Process {
   // As on SIGTERM. Call it again and again: it returns whether the process may end.
   virtual bool Leave() = 0;
   [[nodiscard]] virtual bool finished() const { return true; }
-  virtual void Drain(bool /*drained*/) {}
   // Pins, unpins or restores some version.
   virtual void Wish(Random& /*random*/) {}
   // As an operator does. The hub may refuse.
@@ -92,6 +91,7 @@ struct Region {
   // When each stripe's share of the link has taken in all that is on its way.
   std::array<Instant, kMostStripes> received_at;
   std::vector<double> shares;  // Of the link, as the head deals them. If empty, they stay equal.
+  bool drained = false;        // As the operator wants it. Every hub is asked until it is so.
 };
 
 struct Shape {

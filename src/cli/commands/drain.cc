@@ -6,10 +6,11 @@
 #include <thread>
 
 #include "base/try.h"
+#include "cli/any_hub.h"
 #include "cli/commands/commands.h"
-#include "cli/hub_finder.h"
 #include "cli/output.h"
 #include "client/reader/public_forms.h"
+#include "ledger/drains.h"
 
 namespace headwater {
 namespace {
@@ -32,9 +33,15 @@ struct Target {
   std::string region;
   std::unique_ptr<HubChannel> channel;
   Answer answer = proto::Answer();
+  std::uint64_t ordered_at = 0;
+  bool heard_at_rest = false;  // By another hub, though it doesn't answer this machine.
 
   [[nodiscard]] bool answered() const { return answer.ok(); }
-  [[nodiscard]] bool at_rest() const { return answered() && answer->rest().reached(); }
+  // Whether its ledger has come as far as the command's order.
+  [[nodiscard]] bool knows() const {
+    return answered() && answer->rest().drains().changed_at() >= ordered_at;
+  }
+  [[nodiscard]] bool at_rest() const { return knows() && answer->rest().reached(); }
   [[nodiscard]] std::optional<std::uint64_t> version() const {
     return answer->rest().has_version() ? std::optional(answer->rest().version()) : std::nullopt;
   }
@@ -62,10 +69,40 @@ Status CheckNoneIsLeftOut(const ClusterFolder& cluster, const Arguments& argumen
   return CheckListsAllMachines(cluster, FromSeconds(arguments.timeout_s));
 }
 
-// Tells those that answered last time, or those that didn't. The latter may each take a timeout.
-void Tell(Targets& targets, bool those_that_answered, bool drained) {
+// Has the ledger say that the targets are drained, or that they aren't. Returns what it said
+// before.
+Result<proto::Drains> Order(const ClusterFolder& cluster, const Arguments& arguments,
+                            Targets& targets, bool drained) {
+  const Duration timeout = FromSeconds(arguments.timeout_s);
+  const std::uint64_t regions = arguments.region.empty() ? kWholeRun : BitOf(targets.front().id);
+  AnyHub hubs(cluster, "", timeout);
   proto::Question question;
-  question.set_drain(drained);
+  question.mutable_rest();
+  std::optional<proto::Drains> before;
+  const auto is_granted = [&]() -> Result<bool> {
+    const Answer answer = hubs.Ask(AnyHub::Proof::kMajority, question, proto::Answer::kRest);
+    HW_TRY(answer);
+    const proto::Drains& known = answer->rest().drains();
+    if (!before) before = known;
+    for (Target& target : targets) target.ordered_at = known.changed_at();
+    *question.mutable_rest()->mutable_wish() = WishFor(known, regions, drained);
+    return question.rest().wish().regions() == known.regions();
+  };
+  const Result<bool> is_so = is_granted();
+  HW_TRY(is_so);
+  if (!*is_so) {
+    const Status granted = hubs.Await(Clock::now() + timeout, is_granted);
+    if (!granted.ok() && granted.error().code == ErrorCode::kUnavailable)
+      return Error{ErrorCode::kUnavailable, "the ledger doesn't have it yet, but may still get it"};
+    HW_TRY(granted);
+  }
+  return before.value();
+}
+
+// Asks those that answered last time, or those that didn't. The latter may each take a timeout.
+void Look(Targets& targets, bool those_that_answered, bool closes) {
+  proto::Question question;
+  question.mutable_rest()->set_closes(closes);
   std::vector<std::jthread> asking;
   asking.reserve(targets.size());
   for (Target& target : targets) {
@@ -87,35 +124,46 @@ std::string NamesWhere(const Targets& targets, const Test& test) {
 Error NotYet(std::string cause) { return {ErrorCode::kUnavailable, std::move(cause)}; }
 
 // A hub that this machine can't reach may still be making versions with the others.
-Status CheckSilentAreOut(const Targets& targets, HubChannel& witness) {
+Status CheckSilentAreOut(Targets& targets, HubChannel& witness) {
   if (std::ranges::all_of(targets, &Target::answered)) return {};
   proto::Question question;
   question.mutable_look()->set_cluster(true);
   const Answer answer = witness.Ask(question, proto::Answer::kPicture);
   HW_TRY(answer);
   const auto& regions = answer->picture().regions();
-  const std::string working = NamesWhere(targets, [&](const Target& target) {
-    if (target.answered() || std::cmp_greater_equal(target.id.value(), regions.size()))
-      return false;
+  std::vector<std::string> working;
+  for (Target& target : targets) {
+    if (target.answered() || std::cmp_greater_equal(target.id.value(), regions.size())) continue;
     const proto::HubSummary& hub = regions[static_cast<int>(target.id)].hub();
-    return hub.has_leader() && !hub.drained();
-  });
+    target.heard_at_rest = hub.has_leader() && hub.waiting_for().starts_with("it is drained");
+    if (hub.has_leader() && !target.heard_at_rest) working.push_back(target.region);
+  }
   if (working.empty()) return {};
   return NotYet(
-      fmt::format("{} didn't answer, yet takes part in the run. Open its site_address to "
-                  "this machine, or run `headwater drain --region` there",
-                  working));
+      fmt::format("{} didn't answer, and isn't known to be at rest, yet takes part in the run. "
+                  "Open its site_address to this machine",
+                  fmt::join(working, ", ")));
 }
 
 // kUnavailable means that waiting may help. Hubs come to rest one by one, and a later one's last
 // delta is news to the earlier ones.
-Status CheckRest(const Targets& targets, const Arguments& arguments) {
+Status CheckRest(Targets& targets, const Arguments& arguments, const Status& ordered) {
   const auto first = std::ranges::find_if(targets, &Target::answered);
   const std::string refusing = NamesWhere(targets, [](const Target& target) {
     return !target.answered() && target.answer.error().code == ErrorCode::kRefused;
   });
   if (!refusing.empty()) return Error{ErrorCode::kRefused, refusing + " refused"};
   if (first == targets.end()) return Error{ErrorCode::kNotFound, "no hub answered"};
+  if (!ordered.ok()) {
+    return Error{ordered.error().code,
+                 fmt::format("{} didn't come to rest, as the drain isn't in the ledger: {}",
+                             NamesWhere(targets, &Target::answered), ordered.error().message)};
+  }
+  const std::string resumed = NamesWhere(targets, [](const Target& target) {
+    return target.knows() && !IsDrained(target.answer->rest().drains(), target.id);
+  });
+  if (!resumed.empty())
+    return Error{ErrorCode::kCancelled, "`headwater resume` has ended the drain of " + resumed};
   const std::string restless = NamesWhere(
       targets, [](const Target& target) { return target.answered() && !target.at_rest(); });
   if (!restless.empty()) return NotYet(restless + " didn't come to rest");
@@ -182,10 +230,10 @@ void PrintLackingWork(const Targets& targets) {
   const std::vector<LedgerEntry> entries =
       LastEntries(*std::ranges::find_if(targets, &Target::answered)->channel, kEntriesSearched);
   for (const Target& target : targets) {
-    if (target.answered()) continue;
+    if (target.answered() || target.heard_at_rest) continue;
     fmt::print(
-        "The model lacks any work that {} did {}. It isn't drained, so drain again if its hub "
-        "returns.\n",
+        "The model lacks any work that {} did {}. Its hub may deliver a last delta when it "
+        "returns, so drain again then.\n",
         target.region, LastWorkOf(target.id, entries));
   }
 }
@@ -225,7 +273,10 @@ void PrintRunningMean(const Targets& targets, Instant listed_by, Instant stored_
 }
 
 std::string StateOf(const Target& target) {
-  if (!target.answered()) return Printable(target.answer.error().message);
+  if (!target.answered()) {
+    return (target.heard_at_rest ? "at rest, as another hub hears; " : "") +
+           Printable(target.answer.error().message);
+  }
   if (!target.at_rest()) return "not yet; `headwater status` says what it waits for";
   const std::optional<std::uint64_t> version = target.version();
   return version ? fmt::format("at rest on version {}", *version) : "at rest, with no version yet";
@@ -239,14 +290,18 @@ Status RunDrain(const Arguments& arguments) {
   // The others would never come to rest beside a region that goes on.
   HW_TRY(CheckNoneIsLeftOut(*cluster, arguments));
   const Instant deadline = Clock::now() + FromSeconds(arguments.wait_s);
+  Status ordered = NotYet("");
   Status rest;
   for (;; std::this_thread::sleep_for(kPoll)) {
-    // A hub that restarts forgets that it was drained, so each look tells it again.
-    Tell(*targets, /*those_that_answered=*/true, /*drained=*/true);
+    if (!ordered.ok()) {
+      const auto before = Order(*cluster, arguments, *targets, /*drained=*/true);
+      ordered = before.ok() ? Status() : before.error();
+    }
+    Look(*targets, /*those_that_answered=*/true, /*closes=*/true);
     const auto busy = [](const Target& target) { return target.answered() && !target.at_rest(); };
     if (std::ranges::none_of(*targets, busy))
-      Tell(*targets, /*those_that_answered=*/false, /*drained=*/true);
-    rest = CheckRest(*targets, arguments);
+      Look(*targets, /*those_that_answered=*/false, /*closes=*/true);
+    rest = CheckRest(*targets, arguments, ordered);
     if (rest.ok() || rest.error().code != ErrorCode::kUnavailable || Clock::now() >= deadline)
       break;
   }
@@ -262,9 +317,9 @@ Status RunDrain(const Arguments& arguments) {
     if (arguments.region.empty()) PrintRunningMean(*targets, listed_by, deadline);
     return {};
   }
-  return Error{
-      rest.error().code,
-      rest.error().message + ". The hubs that answered stay drained until `headwater resume`"};
+  if (!ordered.ok() || rest.error().code == ErrorCode::kCancelled) return rest;
+  return Error{rest.error().code,
+               rest.error().message + ". The drain lasts until `headwater resume`"};
 }
 
 Status RunResume(const Arguments& arguments) {
@@ -272,22 +327,26 @@ Status RunResume(const Arguments& arguments) {
   HW_TRY(cluster);
   auto targets = TargetsOf(*cluster, arguments);
   HW_TRY(targets);
-  Tell(*targets, /*those_that_answered=*/true, /*drained=*/false);
-  const auto resumed = [](const Target& target) {
-    return target.answered() && target.answer->rest().was_drained();
-  };
+  const Result<proto::Drains> before = Order(*cluster, arguments, *targets, /*drained=*/false);
+  const auto lags = [](const Target& target) { return target.answered() && !target.knows(); };
+  const Instant deadline = Clock::now() + FromSeconds(arguments.timeout_s);
+  for (;; std::this_thread::sleep_for(kPoll)) {
+    Look(*targets, /*those_that_answered=*/true, /*closes=*/false);
+    if (!before.ok() || std::ranges::none_of(*targets, lags) || Clock::now() >= deadline) break;
+  }
   for (const Target& target : *targets) {
-    const char* outcome = resumed(target) ? "resumed" : "it wasn't drained";
-    fmt::print("{}: {}\n", target.region, target.answered() ? outcome : StateOf(target));
+    std::vector<std::string> words;
+    if (before.ok()) {
+      const char* outcome = target.knows() ? "resumed" : "it resumes once it hears the leader";
+      words.emplace_back(IsDrained(*before, target.id) ? outcome : "it wasn't drained");
+    }
+    if (!target.answered()) words.push_back(StateOf(target));
+    if (!words.empty()) fmt::print("{}: {}\n", target.region, fmt::join(words, "; "));
   }
-  if (const std::string missed = NamesWhere(*targets, std::not_fn(&Target::answered));
-      !missed.empty()) {
-    return NotYet(missed +
-                  " didn't resume. A hub that crashed during a drain starts drained, so run "
-                  "`headwater resume` again once it is up");
-  }
-  HW_TRY(CheckNoneIsLeftOut(*cluster, arguments));
-  if (std::ranges::any_of(*targets, resumed)) return {};
+  HW_TRY(before);
+  if (before->regions() != 0 &&
+      (arguments.region.empty() || IsDrained(*before, targets->front().id)))
+    return {};
   return Error{ErrorCode::kRefused,
                "nothing was drained; `headwater status` says whether the run advances"};
 }
@@ -295,8 +354,8 @@ Status RunResume(const Arguments& arguments) {
 }  // namespace
 
 void AddDrain(CommandLine& line) {
-  auto [drain, arguments] =
-      line.Add("drain", RunDrain, "Take no more updates, and wait until all are judged", "my-run");
+  auto [drain, arguments] = line.Add(
+      "drain", RunDrain, "Take no updates until `resume`, and wait until all are judged", "my-run");
   arguments.AddTo(drain);
   drain.Add("--wait-s", &arguments.wait_s, "How long to wait for the run to come to rest")
       .Between(0, 86'400)

@@ -22,7 +22,6 @@
 #include "cli/serving/signals.h"
 #include "cli/sizing.h"
 #include "hub/background_log.h"
-#include "hub/drain_mark.h"
 #include "hub/hub.h"
 #include "hub/machine_memory.h"
 #include "store/store.h"
@@ -324,7 +323,6 @@ Status Serve(const MachineArguments& arguments, const Signals& stop) {
   Status outcome;
   std::atomic<bool> failed = false;
   const auto note = [&](const Error& error) { std::call_once(once, [&] { outcome = error; }); };
-  const Path runtime = options->runtime_dir;
   options->on_fatal = [&](const Error& error) {
     failed = true;
     note(error);
@@ -346,8 +344,6 @@ Status Serve(const MachineArguments& arguments, const Signals& stop) {
       if (keeper.awaits_regions()) keeper.OnRegions((*hub)->status().regions_in_ledger);
     }
     spdlog::info("stopping");
-    // A stop that was asked for ends a drain, and a failure doesn't.
-    if (!failed) DrainMark::Remove(runtime);
     const Status left = Leave(**hub, cluster.config, stop, arguments, removed);
     // A failure would have the service start a removed hub again.
     if (!left.ok() && removed()) spdlog::warn("{}", left.error().message);

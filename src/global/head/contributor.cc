@@ -209,9 +209,13 @@ bool Contributor::unclosed() const {
          (wants_closed_ && wants_closed_ == context_.ledger.version());
 }
 
-void Contributor::SetIntake(Intake intake, bool closes) {
-  wants_closed_ =
-      closes && InheritsMomentum(context_.ledger) ? context_.ledger.version() : std::nullopt;
+void Contributor::AskToClose() {
+  if (intake() == Intake::kLeavingSites && InheritsMomentum(context_.ledger))
+    wants_closed_ = context_.ledger.version();
+}
+
+void Contributor::SetIntake(Intake intake) {
+  wants_closed_.reset();
   situation_.intake = intake;
   TellRegion();
 }

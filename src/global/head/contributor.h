@@ -41,8 +41,9 @@ class Contributor {
   void SetJoiningPoint(const JoiningPoint& point) { run_.joining = point; }
   [[nodiscard]] bool foresees_outage() const { return sealer_.ForeseesOutage(); }
   void SetOutageConfirmed(bool confirmed) { situation_.outage_confirmed = confirmed; }
-  // With `closes`, it asks for a restore or a first version to be closed too.
-  void SetIntake(Intake intake, bool closes = false);
+  void SetIntake(Intake intake);
+  // While it is drained, asks for a restore or a first version to be closed too.
+  void AskToClose();
   [[nodiscard]] Intake intake() const { return situation_.intake; }
   // Whether intake is limited, and every update that was taken has its verdict.
   [[nodiscard]] bool at_rest() const { return !more_to_seal() && outbox_.empty(); }

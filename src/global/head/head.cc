@@ -1,5 +1,6 @@
 #include "global/head/head.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 #include "base/try.h"
 #include "global/head/bulk_message.h"
 #include "global/leader/data_share.h"
+#include "ledger/drains.h"
 #include "ledger/valid_agenda.h"
 #include "work/lateness.h"
 
@@ -53,6 +55,7 @@ Head::Head(const ClusterConfig& config, const HeadOptions& options, const HeadPo
   config_.later_voters = context_.ledger.seating().voters();
   tenancy_.Follow(context_.ledger);
   TakeRegion();
+  FollowDrain();
 }
 
 void Head::TakeRegion() {
@@ -118,12 +121,12 @@ bool Head::Settle() {
   return true;
 }
 
-void Head::Drain(bool drained, bool is_inherited) {
-  const Intake intake = drained ? Intake::kLeavingSites : Intake::kAll;
-  if (departure_.begun()) return;
-  if (intake != contributor_->intake()) context_.log.info(drained ? "draining" : "resuming");
-  contributor_->SetIntake(intake, /*closes=*/drained && !is_inherited);
-  awake_ = true;
+void Head::FollowDrain() {
+  const bool drained = IsDrained(context_.ledger.drains(), self_);
+  const Intake wanted = drained ? Intake::kLeavingSites : Intake::kAll;
+  if (departure_.begun() || wanted == intake()) return;
+  context_.log.info(drained ? "draining" : "resuming");
+  contributor_->SetIntake(wanted);
 }
 
 Status Head::Vouch() {
@@ -167,6 +170,7 @@ void Head::Advance() {
   attendance_.Advance(complete, context_.ledger.version().value_or(0), context_.now());
   agreement_.OnTick(context_.now());
   LogDamage();
+  FollowDrain();
   if (Informed()) {
     ConfirmAfterGap();
     serving_.NoteLeader();
@@ -431,6 +435,7 @@ proto::Report Head::MakeReport() {
   if (const double budget = config_.regions[self_].budget_mbit_s; budget > 0)
     report.set_link_use(static_cast<std::uint32_t>(std::ceil(1000 * used_mbit_s_() / budget)));
   quarantines_.Describe(report);
+  drains_.Describe(report);
   claims_->Describe(config_, report);
   if (has_spares_ && !MayAskForGrant()) report.clear_wants_incarnation();
   return report;
@@ -547,8 +552,9 @@ std::string Head::waiting_for() const {
   if (departure_.begun()) return "it is stopping";
   if (turn_.asked()) return "it stops once enough other regions vote for its spare to recover";
   if (contributor_->intake() != Intake::kAll) {
-    return fmt::format("it is {}; `headwater resume` undoes that",
-                       at_rest() ? "drained" : "draining");
+    const auto ordered = static_cast<std::time_t>(context_.ledger.drains().time_s());
+    return fmt::format("it is {}, by an order of {:%F %R} UTC; only `headwater resume` undoes that",
+                       at_rest() ? "drained" : "draining", fmt::gmtime(ordered));
   }
   return "";
 }

@@ -10,6 +10,7 @@
 #include "global/head/attendance.h"
 #include "global/head/contributor.h"
 #include "global/head/departure.h"
+#include "global/head/drain_desk.h"
 #include "global/head/evaluation_desk.h"
 #include "global/head/history_desk.h"
 #include "global/head/leading.h"
@@ -81,9 +82,10 @@ class Head : private AgreementHost {
   // Acts on what has happened. After any other change, call it until it returns false.
   bool Settle();
 
-  // Stops calling sites for updates, or begins again. at_rest() tells when all have their verdicts.
-  // A drain that `is_inherited` from an earlier process leaves a restore as it is.
-  void Drain(bool drained, bool is_inherited = false);
+  // As in Contributor.
+  void AskToClose() { contributor_->AskToClose(); }
+  // While the ledger has it drained, it calls no site for updates. at_rest() tells when all have
+  // their verdicts.
   [[nodiscard]] Intake intake() const { return contributor_->intake(); }
   [[nodiscard]] bool at_rest() const { return contributor_->at_rest(); }
   [[nodiscard]] bool unclosed() const { return contributor_->unclosed(); }
@@ -118,6 +120,7 @@ class Head : private AgreementHost {
   [[nodiscard]] DataDesk& data() { return data_; }
   [[nodiscard]] EvaluationDesk& evaluations() { return evaluations_; }
   [[nodiscard]] QuarantineDesk& quarantines() { return quarantines_; }
+  [[nodiscard]] DrainDesk& drains() { return drains_; }
   [[nodiscard]] VoterDesk& voter_desk() { return voter_desk_; }
   // What holds up the wish at that desk, by the leader. Empty if nothing is known to.
   [[nodiscard]] const std::string& voters_wait_for() const { return agenda_.voters_wait_for(); }
@@ -178,6 +181,7 @@ class Head : private AgreementHost {
   void SendAgenda(RegionId to, proto::Agenda agenda);
   void OnAgenda(const proto::Agenda& agenda);
   void TakeRegion();
+  void FollowDrain();
   void OnApplied();
   [[nodiscard]] bool InTouch() const;
   void Advance();
@@ -221,6 +225,7 @@ class Head : private AgreementHost {
   DataDesk data_{context_};
   EvaluationDesk evaluations_{context_};
   QuarantineDesk quarantines_{context_};
+  DrainDesk drains_{context_};
   VoterDesk voter_desk_{context_};
   Lockstep lockstep_;
   std::unique_ptr<Contributor> contributor_;

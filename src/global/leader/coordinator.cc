@@ -450,6 +450,7 @@ std::optional<proto::Manifest> Coordinator::NextManifest(Instant now) {
   for (const RegionId region : roster_.live_regions()) {
     AddConstants(roster_.report(region), ledger_, manifest);
     AddQuarantines(roster_.report(region), ledger_, manifest);
+    AddDrains(roster_.report(region), roster_, ledger_, manifest);
   }
   // While a cut is open, these wait for its manifest, so as not to hold that up.
   if (manifest.ByteSizeLong() > 0 || cuts_.empty()) {

@@ -9,6 +9,7 @@
 #include "global/leader/appraisal.h"
 #include "global/leader/beat.h"
 #include "global/leader/update_rule.h"
+#include "ledger/drains.h"
 #include "work/cutback.h"
 #include "work/figures.h"
 
@@ -145,6 +146,23 @@ void AddQuarantines(const proto::Report& report, const Ledger& ledger, proto::Ma
     if (!known.Has(entry) && known.Fits(entry, manifest.quarantines().size()))
       *manifest.add_quarantines() = entry;
   }
+}
+
+void AddDrains(const proto::Report& report, const HubRoster& roster, const Ledger& ledger,
+               proto::Manifest& manifest) {
+  const proto::Drains& wish = report.drains();
+  if (!report.has_drains() || wish.changed_at() != ledger.drains().changed_at() ||
+      manifest.has_drained()) {
+    return;
+  }
+  std::uint64_t drained = wish.regions();
+  // A region that is added later begins drained only while the whole run is.
+  if (ledger.drains().regions() == kWholeRun && drained != kWholeRun) {
+    const auto& standings = ledger.tip().standings;
+    const RegionId last = standings.empty() ? RegionId(0) : standings.rbegin()->first;
+    drained &= kWholeRun >> (kMaxRegions - std::max<std::uint32_t>(roster.size(), last + 1));
+  }
+  if (drained != ledger.drains().regions()) manifest.set_drained(drained);
 }
 
 void InheritQuarantines(const ClusterConfig& config, proto::Manifest& first) {

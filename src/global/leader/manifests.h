@@ -31,6 +31,10 @@ void AddConstants(const proto::Report& report, const Ledger& ledger, proto::Mani
 // Grants the report's wishes for quarantines, unless the manifest has another report's.
 void AddQuarantines(const proto::Report& report, const Ledger& ledger, proto::Manifest& manifest);
 
+// The same for its wish for drains.
+void AddDrains(const proto::Report& report, const HubRoster& roster, const Ledger& ledger,
+               proto::Manifest& manifest);
+
 // Gives version 0 of a run from a backup the quarantines of the regions that it still has.
 void InheritQuarantines(const ClusterConfig& config, proto::Manifest& first);
 

@@ -16,13 +16,6 @@
 
 namespace headwater {
 
-struct Rest {
-  bool reached = false;  // Every update that it took is judged, and it holds `version`.
-  std::optional<std::uint64_t> version;
-  bool was_drained = false;  // Before this call.
-  bool unclosed = false;     // No closing version has followed its last work.
-};
-
 inline Error CannotAnswerYet(const std::string& cause) {
   return {ErrorCode::kUnavailable, "the hub can't answer yet: " + cause};
 }
@@ -62,8 +55,8 @@ class HubView {
     return Manifests(first_index, most, Disk::kRecovered);
   }
   virtual Result<proto::LedgerFindings> Find(const proto::LedgerQuery& query, Disk disk) = 0;
-  // Drains the region or resumes it, also before it has recovered.
-  virtual Result<Rest> Drain(bool drained) = 0;
+  // Also before it has recovered.
+  virtual Result<proto::Answer::Rest> Rest(const proto::Question::Rest& question) = 0;
   // As Agreement::Vouch, so only before it has recovered.
   virtual Status Vouch() = 0;
   // As in Agreement.

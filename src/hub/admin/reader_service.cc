@@ -158,8 +158,8 @@ class Conversation {
         return Send(Electorate(std::nullopt));
       case proto::Question::kVoterWish:
         return Send(Electorate(question.voter_wish()));
-      case proto::Question::kDrain:
-        return Send(Drain(question.drain()));
+      case proto::Question::kRest:
+        return Send(Rest(question.rest()));
       default:
         return Error{ErrorCode::kInvalid, "an unknown question"};
     }
@@ -224,15 +224,12 @@ class Conversation {
     return answer;
   }
 
-  Result<proto::Answer> Drain(bool drained) {
+  Result<proto::Answer> Rest(const proto::Question::Rest& question) {
     if (!MayOperate(channel_->peer())) return Error{ErrorCode::kRefused, kOnlyOperators};
-    const auto rest = hub_->Drain(drained);
+    const auto rest = hub_->Rest(question);
     HW_TRY(rest);
     proto::Answer answer;
-    answer.mutable_rest()->set_reached(rest->reached);
-    answer.mutable_rest()->set_was_drained(rest->was_drained);
-    answer.mutable_rest()->set_unclosed(rest->unclosed);
-    if (rest->version) answer.mutable_rest()->set_version(*rest->version);
+    *answer.mutable_rest() = *rest;
     return answer;
   }
 

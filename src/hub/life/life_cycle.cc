@@ -87,8 +87,6 @@ void LifeCycle::KeepDisk(const Facts& facts, Instant now, Effects& effects) {
   const Place place{facts.stint.value().claim, facts.start};
   if (rules_.has_spares && (place != facts.on_disk || facts.nameless_copy) && now >= record_at_)
     effects.emplace_back(Record{place});
-  if (std::exchange(may_be_drained_, held_ == StripeId(0)) && !may_be_drained_)
-    effects.emplace_back(ForgetDrain());
 }
 
 LifeCycle::Effects LifeCycle::OnGathered(const std::string& lacking) {

@@ -78,7 +78,6 @@ class LifeCycle {
   struct Record {
     Place place;
   };
-  struct ForgetDrain {};
   // Opens the spare's port, unless it is open. OnNotListening.
   struct Listen {};
   struct StopListening {};
@@ -103,8 +102,8 @@ class LifeCycle {
     spdlog::level::level_enum level = spdlog::level::info;
     std::string text;
   };
-  using Effect = std::variant<Open, Start, Finish, Regather, Close, Record, ForgetDrain, Listen,
-                              StopListening, Withdraw, Supersede, Vacate, GiveUp, Exit, Log>;
+  using Effect = std::variant<Open, Start, Finish, Regather, Close, Record, Listen, StopListening,
+                              Withdraw, Supersede, Vacate, GiveUp, Exit, Log>;
   using Effects = std::vector<Effect>;
 
   static constexpr Duration kRetryAfter = std::chrono::seconds(1);
@@ -158,7 +157,6 @@ class LifeCycle {
   std::optional<StripeId> held_;  // The last stripe, until it is known to be another machine's.
   bool has_served_ = false;
   bool disk_has_claim_ = false;
-  bool may_be_drained_ = true;  // It has been nothing but the head since it last forgot the drain.
   Instant record_at_;
   std::optional<Instant> listen_at_;   // Once it has failed to.
   bool finishing_ = false;             // Its stripe was asked to.

@@ -88,7 +88,6 @@ Frame FrameOf(const Stance& stance, std::uint64_t start, const proto::MachineFil
   frame.mutable_stance()->set_takes_over(stance.takes_over);
   frame.mutable_stance()->set_stocked(stance.stocked);
   frame.mutable_stance()->set_cannot_store(stance.cannot_store);
-  if (stance.drained) frame.mutable_stance()->set_drained(*stance.drained);
   if (stance.shown) {
     frame.mutable_stance()->mutable_shown()->set_entries(stance.shown->entries);
     frame.mutable_stance()->mutable_shown()->set_version(stance.shown->version);
@@ -120,7 +119,6 @@ Stance StanceIn(const Frame::Stance& told) {
       .stocked = told.stocked(),
       .cannot_store = told.cannot_store()};
   if (told.has_vacates()) stance.vacates = told.vacates();
-  if (told.has_drained()) stance.drained = told.drained();
   if (told.has_shown()) stance.shown = Shown{told.shown().entries(), told.shown().version()};
   if (told.has_scouted()) stance.scouted = told.scouted();
   if (told.has_claim()) stance.claim = Claim{told.claim().stripe(), told.claim().incarnation()};
@@ -479,18 +477,6 @@ bool Peers::Vacate(std::uint64_t serial) {
 void Peers::NoteShown(std::uint64_t serial, const Shown& shown, bool serves) {
   const std::scoped_lock lock(mutex_);
   placement_.NoteShown(shown, serves && serial == placement_.stint());
-}
-
-// The operator may stop this machine as soon as it has answered.
-void Peers::NoteDrain(std::uint64_t serial, bool drained) {
-  const std::scoped_lock lock(mutex_);
-  if (serial == placement_.stint()) placement_.NoteDrain(drained);
-  Announce();
-}
-
-bool Peers::InheritsDrain() const {
-  const std::scoped_lock lock(mutex_);
-  return placement_.InheritsDrain();
 }
 
 std::optional<Shown> Peers::ShownElsewhere() const {

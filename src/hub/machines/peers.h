@@ -53,8 +53,6 @@ class Peers {
   // As in Placement.
   void OnWan(bool isolated);
   void OnWork(bool at_work);
-  void NoteDrain(std::uint64_t serial, bool drained);
-  [[nodiscard]] bool InheritsDrain() const;
   void OnOtherReplicas(const OtherReplicas& replicas);
   void OnCopies(const CopyReport& report);
   [[nodiscard]] CopyOrders copy_orders() const;

@@ -39,8 +39,6 @@ void Placement::OnHeard(MachineId from, const Stance& stance) {
       !(stance.listens && TakesOver())) {
     Become(std::nullopt);
   }
-  if (stance.drained && HolderOf(0) == from && !(claim_ && claim_->stripe == 0))
-    inherits_drain_ = *stance.drained;
 }
 
 // A new worker has its part of the rounds that the hub has made since the takeover, and no other
@@ -200,11 +198,6 @@ void Placement::NoteShown(const Shown& shown, bool serves) {
   knows_shown_ = knows_shown_ || serves;
 }
 
-void Placement::NoteDrain(bool drained) {
-  drained_ = drained;
-  inherits_drain_ = false;
-}
-
 void Placement::Supersede() {
   if (rules_.machines == rules_.stripes) return Yield();
   ++stint_;
@@ -250,7 +243,6 @@ Stance Placement::stance() const {
           .slow_disk = slowness_ >= kSlowerThanSpare / 10,
           .listens = !settled_,
           .takes_over = TakesOver(),
-          .drained = drained_,
           .stocked = stocked_,
           .cannot_store = cannot_store_};
 }
@@ -373,7 +365,6 @@ void Placement::Become(std::optional<Claim> claim) {
   unfound_since_.reset();
   isolated_at_.reset();
   scouted_.reset();
-  drained_.reset();
   first_failed_at_.reset();
   serves_ = stocked_ = has_served_ = at_work_ = cannot_store_ = false;
   ++stint_;

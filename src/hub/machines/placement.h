@@ -110,8 +110,6 @@ class Placement {
   void NoteStocked(bool stocked);
   // What its head has shown, and whether that serves.
   void NoteShown(const Shown& shown, bool serves);
-  // Whether its head is drained, from the head's start on.
-  void NoteDrain(bool drained);
   // Agreement or the ledger has put another head in its place. That one may since have given way to
   // this machine's claim, so it listens before it lets go.
   void Supersede();
@@ -141,8 +139,6 @@ class Placement {
   // Whether it has yet to serve its stripe since it took it, while a machine that may have the
   // newer disk is not heard.
   [[nodiscard]] bool MayHaveReplacedDisk() const;
-  // Whether its head should start drained, because the head that it replaces was.
-  [[nodiscard]] bool InheritsDrain() const { return inherits_drain_; }
   // Changes whenever this machine takes or loses a stripe.
   [[nodiscard]] std::uint64_t stint() const { return stint_; }
   // Empty until it is settled.
@@ -217,9 +213,7 @@ class Placement {
   Shown shown_;          // By this process.
   bool serves_ = false;  // These two are about this stint.
   bool has_served_ = false;
-  bool knows_shown_ = false;     // A head has served since this process began.
-  std::optional<bool> drained_;  // In this stint.
-  bool inherits_drain_ = false;
+  bool knows_shown_ = false;  // A head has served since this process began.
 };
 
 }  // namespace headwater

@@ -387,7 +387,6 @@ void HubProcess::Fail(const Error& error) {
 
 void HubProcess::Do(const LifeCycle::Open& open) {
   World::Require(!open_ && !listens_, "a stripe was opened while its disk or its port was in use");
-  World::Require(open.stripe == 0 || !host_.drained, "a worker kept the drain of its time as head");
   if (!region_.DiskWorks(self_)) return Fail({ErrorCode::kIo, "the disk fails"});
   open_ = open;
   const auto takeover = region_.has_spares() ? std::optional(region_.takeover) : std::nullopt;
@@ -450,11 +449,8 @@ void HubProcess::Do(const LifeCycle::Record& record) {
   host_.disk = record.place;
 }
 
-void HubProcess::Do(LifeCycle::ForgetDrain /*forget*/) { host_.drained = false; }
-
 void HubProcess::Do(LifeCycle::Listen /*listen*/) {
   World::Require(!open_, "a spare's port was opened beside a stripe's");
-  World::Require(!host_.drained, "a spare kept the drain of its time as head");
   listens_ = true;
 }
 

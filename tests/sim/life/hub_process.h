@@ -90,7 +90,6 @@ class HubProcess {
   void Do(LifeCycle::Regather regather);
   void Do(LifeCycle::Close close);
   void Do(const LifeCycle::Record& record);
-  void Do(LifeCycle::ForgetDrain forget);
   void Do(LifeCycle::Listen listen);
   void Do(LifeCycle::StopListening stop);
   void Do(LifeCycle::Withdraw withdraw);

@@ -17,10 +17,10 @@ constexpr int kTakeoversOfCalm = 15;
 // For a sound hub to stop, or to close its disks, open them, gather and get its grant.
 constexpr Duration kTimeToStart = 12s;
 
-enum class Fault : std::uint8_t { kKill, kReboot, kStop, kPause, kOffline, kDisk, kCut, kDrain };
-constexpr std::array kFaultNames = {"is killed",      "loses power",   "is asked to stop",
-                                    "is paused",      "loses its WAN", "has a bad disk",
-                                    "is partitioned", "is drained"};
+enum class Fault : std::uint8_t { kKill, kReboot, kStop, kPause, kOffline, kDisk, kCut };
+constexpr std::array kFaultNames = {"is killed",     "loses power",   "is asked to stop",
+                                    "is paused",     "loses its WAN", "has a bad disk",
+                                    "is partitioned"};
 
 class Run {
  public:
@@ -91,7 +91,7 @@ class Run {
         if (host.process) host.process->LosePower();
         if (random_.Chance(0.3)) Format(id);
         host.powered_at = until;
-        host.gave_up = host.drained = false;
+        host.gave_up = false;
         return Kill(id, until);
       case Fault::kStop:
         if (host.process) host.process->AskToStop();
@@ -109,9 +109,6 @@ class Run {
         return;
       case Fault::kCut:
         return Partition(random_.Chance(0.5) ? std::uint64_t{1} << id : random_.Next(), until);
-      case Fault::kDrain:
-        for (Host& each : region_.hosts) each.drained |= each.process && each.process->grant() != 0;
-        return;
     }
   }
 

@@ -25,7 +25,6 @@ struct Host {
   LifeCycle::Place disk;
   StripeSet stores;      // The stripes whose newest version and pins are on that disk.
   bool gave_up = false;  // These two are in its runtime folder.
-  bool drained = false;
 
   Instant powered_at;  // Till then it refuses no connection.
   Instant paused_until;

@@ -1,0 +1,68 @@
+// Only an operator's wish ends a drain.
+#include "ledger/drains.h"
+
+#include <gtest/gtest.h>
+
+#include "history/scripted_run.h"
+
+namespace headwater::sim {
+namespace {
+
+TEST(Drains, NoFaultEndsOne) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(seed);
+    ScriptedRun run({.regions = 4, .striped = seed % 2 == 0, .seed = seed});
+    ASSERT_TRUE(run.Advance(3) && run.Drain());
+    const VersionNumber closing = run.version();
+    const std::uint64_t ordered_at = run.ledger().drains().changed_at();
+    Random& random = run.world().random();
+    for (int fault = 0; fault < 6; ++fault) {
+      const RegionId victim = random.Below(4);
+      if (random.Chance(0.3)) {
+        run.ReplaceDisk(victim);
+      } else if (random.Chance(0.3)) {
+        for (RegionId region = 0; region < 4; ++region) run.Kill(region);
+        for (RegionId region = 0; region < 4; ++region) run.Start(region);
+      } else {
+        run.Kill(victim);
+        run.Pass(random.OneOf({0.1, 2.0, 10.0}));
+        run.Start(victim);
+      }
+      run.Pass(20);
+    }
+    EXPECT_EQ(run.version(), closing);
+    EXPECT_EQ(run.ledger().drains().changed_at(), ordered_at);
+    run.Resume();
+    EXPECT_TRUE(run.Advance(3));
+  }
+}
+
+TEST(Drains, AHubThatWasDownLearnsOfADrainAndOfItsEnd) {
+  ScriptedRun run({});
+  ASSERT_TRUE(run.Advance(3));
+  run.Kill(2);
+  ASSERT_TRUE(run.Drain());
+  run.Start(2);
+  EXPECT_TRUE(run.Until([&] { return run.head(2).at_rest(); }));
+  run.Kill(2);
+  run.Resume();
+  ASSERT_TRUE(run.Advance(3));
+  run.Start(2);
+  EXPECT_TRUE(run.Until([&] { return run.head(2).intake() == Intake::kAll; }));
+}
+
+TEST(Drains, AWishThatComesLateChangesNothing) {
+  ScriptedRun run({});
+  ASSERT_TRUE(run.Advance(3));
+  const proto::Drains late = WishFor(run.ledger().drains(), kWholeRun, /*drained=*/true);
+  ASSERT_TRUE(run.Drain());
+  run.Resume();
+  ASSERT_TRUE(run.Advance(1));
+  const std::uint64_t resumed_at = run.ledger().drains().changed_at();
+  run.head(1).drains().Ask(late);
+  ASSERT_TRUE(run.Advance(3));
+  EXPECT_EQ(run.ledger().drains().changed_at(), resumed_at);
+}
+
+}  // namespace
+}  // namespace headwater::sim
