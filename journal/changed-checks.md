@@ -465,3 +465,12 @@ Of 93 such closings in `history_test` and the simulator, 85 were within 0.0005 o
 | Tests and `tests/package/guest.sh` that start a drained run and expect versions | Run `resume` first |
 | `test_a_restarted_hub_is_not_at_rest_before_its_earlier_work_is_judged` | Unchanged, but its first `drain` now fails for want of a majority, before the rule that it was written for |
 | The drains of `--kind life`, and the mutant `a-spare-keeps-its-drain` | Deleted with the file that they checked. `Drains.NoFaultEndsOne` checks the ledger's drains |
+
+## Tests of the clients that changed with a fix
+
+| Test | Before | Now |
+|---|---|---|
+| A step that the scaler skips | The batch that always overflows was tried exactly twice | Exactly three times, since [two tries failed sound batches](bugs/scaler-fails-a-sound-batch.md) |
+| Copies of a stream with unrelated names | An expected failure, which required one numbering | The second copy must be refused. With a named set, that is still expected to fail |
+| A float64 buffer beyond fp32 | An expected failure, which required only another error | The largest values must train and be exported. 1e300 is expected to fail |
+| A bar on an open file | An expected failure, which waited for the pass to be done while the file was open | The endless file must end, the next must be trained, and the pass must be done, for both kinds of bar |

@@ -105,7 +105,7 @@ class Sampler {
   // Take the next batch before that last step, and call Use before the step's Plan.
   virtual void Begin(std::uint64_t batch) = 0;
   // This batch couldn't be trained, as with a skipped step or an empty file. It comes again after
-  // the next step. After a second time it goes to another site, and then the run lists it as
+  // the next step. After a third time it goes to another site, and then the run lists it as
   // failed.
   virtual void PassOver(std::uint64_t batch) = 0;
   // This batch won't be trained.

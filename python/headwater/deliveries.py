@@ -14,24 +14,51 @@ ACCELERATE, LIGHTNING = "accelerate.data_loader", ".loops.fetchers"
 
 def follow_prefetchers(supply: Supply) -> None:
     """Accelerate and Lightning take a batch from the loader before the loop gets the last one."""
-    holders: dict[int, Callable[[], Any]] = {}
+    shards: dict[int, Callable[[], Any]] = {}
+    fetches: Fetches | None = None
     for module, frame in _callers():
         if not module.endswith((ACCELERATE, LIGHTNING)):
             continue
         if not supply.per_step:
             raise supply.reads_ahead(module.partition(".")[0])
         holder: Any = frame.f_locals.get("self")
-        if holder is not None:
-            holders[id(holder)] = weakref.ref(holder)
+        if hasattr(holder, "end_of_dataloader"):
+            shards[id(holder)] = weakref.ref(holder)
+        elif hasattr(holder, "fetched"):
+            fetches = Fetches(holder)
         if getattr(holder, "skip_batches", 0):
             holder.skip_batches = 0  # The run has already left out what is done.
-    supply.held_back = lambda: sum(_held_by(each()) for each in holders.values())
+
+    def held_back() -> int:
+        held = sum(not getattr(each(), "end_of_dataloader", True) for each in shards.values())
+        return held + (fetches.held_back() if fetches else 0)
+
+    supply.held_back = held_back
+    supply.on_receiving = fetches.note if fetches else lambda: None
 
 
-def _held_by(holder: Any) -> int:
-    if hasattr(holder, "end_of_dataloader"):
-        return int(not holder.end_of_dataloader)
-    return len(getattr(holder, "batches", ()))
+def is_cycled(supply: Supply) -> bool:
+    """Whether Lightning begins a loader again as it hands that loader's last batch to the loop."""
+    is_at_end = supply.has_run_out and supply.is_in_step()
+    return is_at_end and any(module.endswith(LIGHTNING) for module, _ in _callers())
+
+
+class Fetches:
+    """Lightning fetches from all of its loaders at once, and drops the fetch if one has ended."""
+
+    def __init__(self, fetcher: Any) -> None:
+        self._fetcher = weakref.ref(fetcher)
+        self._numbers: list[int] = []  # Of the fetch of each batch that the loop hasn't got.
+
+    def note(self) -> None:
+        if fetcher := self._fetcher():
+            self._numbers.append(fetcher.fetched)
+
+    def held_back(self) -> int:
+        if fetcher := self._fetcher():
+            delivered = fetcher.fetched - len(getattr(fetcher, "batches", ()))
+            self._numbers = [number for number in self._numbers if number >= delivered]
+        return len(self._numbers)
 
 
 def is_resuming() -> bool:

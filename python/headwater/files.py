@@ -20,6 +20,7 @@ from headwater.supply import Supply, Taken, pop
 if TYPE_CHECKING:
     from headwater.site import Site
 
+MOST_TRIES = 3  # As for a batch, in src/client/site/stock.h.
 # A loss scale begins too high, and halves with each skip, so the first steps need many tries.
 MOST_SKIPS = 32
 # An empty file takes no step. A site that has lost its storage would rush through the whole pass.
@@ -90,7 +91,7 @@ class Files(Supply):
                 break
         lines = [reading.ready.popleft() for _ in range(min(self._rows, len(reading.ready)))]
         self._lines_ahead += lines
-        self._has_run_out = not lines
+        self.has_run_out = not lines
         return [line.row for line in lines]
 
     def receive_next(self, count: int) -> None:
@@ -109,9 +110,12 @@ class Files(Supply):
         self._reading.ready.extendleft(reversed(self._lines_ahead))
         self._lines_ahead = []
 
+    def return_if_left(self) -> None:
+        """The next iteration goes on in the open files."""
+
     def remains(self) -> bool:
         self._end_last_step()
-        if self._lines and self._has_run_out:
+        if self._lines and self.has_run_out:
             raise self._needs_step()
         self._pass_over_failed()
         return super().remains()
@@ -146,7 +150,7 @@ class Files(Supply):
         again = []
         for line in self._pop_lines(which):
             line.skips += 1
-            if line.skips < (2 if self.site._tokens else MOST_SKIPS):
+            if line.skips < (MOST_TRIES if self.site._tokens else MOST_SKIPS):
                 again.append(line)
             else:
                 line.file.untrained -= 1

@@ -163,7 +163,7 @@ class HeadwaterCallback(TrainerCallback):
     def _direct_loader(self, site: TorchSite, loader: object, seed: int) -> None:
         leased = self._data is not False and LeasedLoader(site, loader, self._data, self._cleanup)
         if leased and leased.is_leased:
-            self._wrap("_run_epoch", self._run_leased_epoch)
+            self._wrap("_run_epoch", partial(self._run_leased_epoch, leased))
             self._wrap("get_batch_samples", partial(self._get_leased_batches, leased))
         else:
             reshuffle(loader, seed, site._ranks.gather)
@@ -250,10 +250,13 @@ class HeadwaterCallback(TrainerCallback):
             trainer._run_epoch(epoch=epoch, **{name: known[name] for name in names})
         return method(*given, **named)
 
-    def _run_leased_epoch(self, method: Callable[..., None], **named: Any) -> None:
+    def _run_leased_epoch(
+        self, leased: LeasedLoader, method: Callable[..., None], **named: Any
+    ) -> None:
         """A resumed Trainer would skip its earlier batches, but the run has left those out."""
         if named["epoch"] == named["epochs_trained"] and named["steps_trained_in_current_epoch"]:
             self._resumed_in_epoch = named["resume_from_checkpoint"]
+        leased.begin_epoch()
         method(**named | {"steps_trained_in_current_epoch": 0})
 
     def _get_leased_batches(self, leased: LeasedLoader, *given: Any, **named: Any) -> object:

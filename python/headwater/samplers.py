@@ -4,7 +4,13 @@ import weakref
 from collections.abc import Iterator
 from typing import Generic, TypeVar
 
-from headwater.deliveries import Delivery, calling_loader, follow_prefetchers, is_resuming
+from headwater.deliveries import (
+    Delivery,
+    calling_loader,
+    follow_prefetchers,
+    is_cycled,
+    is_resuming,
+)
 from headwater.files import Files
 from headwater.supply import Supply
 
@@ -53,10 +59,12 @@ class Sampler:
         Within one iteration of a loader, its sampler may begin several. They count as one.
         """
         begun = loader.iterations if loader else {}
-        if begun.get(self._supply) != self._supply.iteration:
+        if is_cycled(self._supply):
+            begun[self._supply] = self._supply.iteration
+        elif begun.get(self._supply) != self._supply.iteration:
             begun[self._supply] = self._supply.begin_iteration()
+            follow_prefetchers(self._supply)
         number = begun[self._supply]
-        follow_prefetchers(self._supply)
         reader = loader or Reader()  # A loader may outlive its sampler's iteration.
         self._supply.has_reader = weakref.ref(reader)
         while number == self._supply.iteration:

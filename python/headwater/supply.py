@@ -99,10 +99,11 @@ class Supply:
         self.per_step = per_step
         # So many of the newest received batches are known not to have reached the loop.
         self.held_back: Callable[[], int] = int
+        self.on_receiving: Callable[[], None] = lambda: None
         self._unreached: list[Taken] = []  # Those at the last step.
         self.iteration = 0  # The number of the only one that may take batches.
         self.has_reader: Callable[[], object] = lambda: True  # The loop still has that iteration.
-        self._has_stepped = self._has_run_out = False  # In that iteration.
+        self._has_stepped = self.has_run_out = False  # In that iteration.
         # How many batches the loop had left after a skip, which it may yet call give_back for.
         self._left_by_skip: int | None = None
         self._had_no_tokens = False  # In a step since the last batch.
@@ -137,13 +138,15 @@ class Supply:
             if outlook is Outlook.WAIT:
                 time.sleep(COMING_POLL_S)
                 continue
-            self._has_run_out = outlook is not Outlook.READY
+            self.has_run_out = outlook is not Outlook.READY
             if outlook is Outlook.READY:
                 break
             if may_wait and not (self.per_step or self._ahead) and self._end_open_step():
                 continue
             if outlook is Outlook.DONE or not (may_wait and is_idle):
                 break
+            for supply in self.site._supplies.copy():
+                supply.return_if_left()
             self.site._idle()
             time.sleep(ENDING_POLL_S)
         if len(versions) > 1 and self._has_all_ranks():
@@ -152,7 +155,7 @@ class Supply:
 
     def remains(self) -> bool:
         self._end_last_step()
-        if self._received and self._has_run_out and not (self._ahead or self.per_step):
+        if self._received and self.has_run_out and not (self._ahead or self.per_step):
             raise self._needs_step()
         if any(each._holds_any() for each in self._kin()):
             return True
@@ -170,6 +173,7 @@ class Supply:
                 raise self.ended()
             self._ahead.remove(taken)
             self._received.append(taken)
+            self.on_receiving()
             self._note_receiver()
 
     def receive_next(self, count: int) -> None:
@@ -183,6 +187,11 @@ class Supply:
             returned = [each for each in self._ahead if taken in (None, each)]
             self._ahead = [each for each in self._ahead if each not in returned]
             self._return(returned)
+
+    def return_if_left(self) -> None:
+        """A loader that the loop has dropped will never deliver what its workers have read."""
+        if not self.has_reader():
+            self.return_ahead()
 
     def on_failed_read(self, taken: Taken) -> None:
         with self._lock:
@@ -202,7 +211,7 @@ class Supply:
         """
         with self._lock:
             looked_at, identity = _looked_at.setdefault(self.site, set()), self._identities[0]
-            is_whole = self._has_run_out and not self._ahead
+            is_whole = self.has_run_out and not self._ahead
             if self.per_step or self._trained or is_whole or self.has_reader():
                 return
             if self._has_stepped or identity not in looked_at:
@@ -229,6 +238,7 @@ class Supply:
             if has_tokens:
                 self._check_step()
                 self._use_received()
+            self.return_if_left()
             if not self._holds_any():
                 self.site._supplies.discard(self)
 
@@ -288,7 +298,7 @@ class Supply:
     def _end_last_step(self) -> None:
         """Batches with no tokens wait for the next step. At the data's end, none comes."""
         self._end_open_step()
-        if self._had_no_tokens and self._has_run_out:
+        if self._had_no_tokens and self.has_run_out:
             self.on_skipped_step(is_sure=False)
 
     def _end_open_step(self) -> bool:
@@ -321,7 +331,7 @@ class Supply:
 
     def _doubted(self) -> list[Taken]:
         """Those that the loop may have gradients of. It may as well have dropped them."""
-        if self._received == self._unreached and not self._has_run_out:
+        if self._received == self._unreached and not self.has_run_out:
             return []
         return self._received[: self._trained + self.per_step - 1 if self.per_step else None]
 
@@ -347,7 +357,7 @@ class Supply:
     def _take_back(self, heir: "Supply | None") -> None:
         """Ends the iteration. The next one is that of `heir`."""
         self.iteration += 1
-        self._has_stepped = self._has_run_out = self._has_failed_read = False
+        self._has_stepped = self.has_run_out = self._has_failed_read = False
         self._left_by_skip = None
         self._receivers.clear()
         for taken in self._doubted():

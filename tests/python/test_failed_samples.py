@@ -16,7 +16,7 @@ def failed_in(run):
     return failed
 
 
-def test_a_batch_that_is_skipped_twice_fails_until_the_operator_bars_it(plain_run, caplog):
+def test_a_batch_that_is_always_skipped_fails_until_the_operator_bars_it(plain_run, caplog):
     tally = Tally(plain_run, 40)
     batches = tally.site.batches(Data("rows", 40), 1)
     for batch in batches:
@@ -38,6 +38,20 @@ def test_a_batch_gets_its_second_try_in_every_pass(plain_run):
         batches.give_back() if batch == [7] and seen % 2 else tally.train([batch])
     assert sorted(tally.trained) == sorted([*range(10)] * 3)
     assert failed_in(plain_run) == []
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+@pytest.mark.parametrize(("skips", "failed"), [(2, []), (3, [7])])
+def test_a_batch_gets_three_tries(plain_run, is_stream, skips, failed):
+    tally, data = Tally(plain_run, 12), Data("rows", 12, block=12)
+    batches = (
+        tally.site.stream(data, lambda x: [x], 1) if is_stream else tally.site.batches(data, 1)
+    )
+    skips *= 3 if is_stream and failed else 1  # A file whose rows have failed gets three tries too.
+    for batch in batches:
+        skips -= batch == [7]
+        batches.give_back() if batch == [7] and skips >= 0 else tally.train([batch])
+    assert failed_in(plain_run) == failed
 
 
 def test_skips_before_the_first_step_use_up_no_try(plain_run):
@@ -70,7 +84,7 @@ def test_a_row_that_always_gives_nan_makes_only_its_own_file_fail(plain_run, at_
     assert {*np.flatnonzero(plain_run.exported()["counts"] == 0)} <= {*files[bad // 12]}
 
 
-def test_rows_that_are_skipped_twice_make_their_file_fail(plain_run):
+def test_rows_that_are_always_skipped_make_their_file_fail(plain_run):
     tally = Tally(plain_run, 24)
     stream = tally.site.stream(Data("files", 3), lambda file: range(8 * file, 8 * file + 8), 4)
     for rows in stream:

@@ -1,13 +1,12 @@
 """Makes a data loader that the Trainer has built take its samples from the run."""
 
 import dataclasses
-import itertools
 import logging
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager
 from typing import Any
 
-from torch.utils.data import BatchSampler, DataLoader, IterableDataset, SequentialSampler
+from torch.utils.data import BatchSampler, IterableDataset, SequentialSampler
 
 from headwater.content import Content, digest_in_worker, digest_of_rows
 from headwater.data import Data
@@ -15,6 +14,7 @@ from headwater.errors import HeadwaterError, RefusedError
 from headwater.events import say
 from headwater.files import Files
 from headwater.likeness import Likeness
+from headwater.pytorch.chunks import rows_of
 from headwater.pytorch.site import TorchSite
 from headwater.pytorch.stream_files import StreamFiles
 from headwater.supply import Supply
@@ -36,7 +36,7 @@ class Feed:
     ) -> None:
         self._original, self._supply, self._read, self._each = original, supply, read, each
         self._received_at: int | None = None  # The site's steps then.
-        self._is_for_step = self._has_begun = self.has_one_iterator = False
+        self._is_for_step = self._has_begun = self._was_read = self.has_one_iterator = False
 
     def __iter__(self) -> Iterator[Any]:
         if self.has_one_iterator and self._has_begun and not self._is_for_step:
@@ -44,7 +44,12 @@ class Feed:
                 "a second reader of a loader with persistent workers would take over the training "
                 f"loop's batches; give it a loader of its own, or {TURN_OFF}"
             )
+        self._was_read |= self._is_for_step
         return self._read() if self._is_for_step else iter(self._original)
+
+    def begin_epoch(self) -> None:
+        """A plain DataLoader begins to read when its iterator is made, before the first step."""
+        self._is_for_step = self._has_begun = True
 
     @contextmanager
     def for_step(self) -> Iterator[None]:
@@ -57,6 +62,8 @@ class Feed:
             self._is_for_step = False
 
     def receive(self, batches: int) -> None:
+        if batches and not self._was_read:
+            raise HeadwaterError(f"the Trainer's batches don't come from its loader; {TURN_OFF}")
         self._received_at = self._supply.site._steps
         self._supply.receive_next(batches * self._each)
 
@@ -99,6 +106,10 @@ class LeasedLoader:
         elif site._rank == 0:
             line = "the run can't hand out this data, so members that share it may repeat samples"
             say(logging.WARNING, f"{line}: {found}")
+
+    def begin_epoch(self) -> None:
+        if self._feed:
+            self._feed.begin_epoch()
 
     def read_step(self, read: Callable[..., Any], *given: object, **named: object) -> object:
         """Calls `read`, whose result begins with the list of one step's batches."""
@@ -191,8 +202,7 @@ class LeasedLoader:
             # A set that was stored in format 4 has no likeness, and counts the files as shuffled.
             file = source.file(source.order[index] if files.has_likeness else index)
             file.set_epoch(self._site.seed + self._site.progress.steps)  # For its shuffle buffer.
-            chunks = DataLoader(file, 256, num_workers=min(workers, 1), collate_fn=list)
-            return itertools.chain.from_iterable(chunks)
+            return rows_of(file, in_worker=workers > 0)
 
         files = Files(self._site, data, read, 1, at_once=max(workers, 1), alone=True)
 

@@ -211,15 +211,19 @@ void Stock::Fail(const data::Places& places) {
     Set& set = sets_.at(key);
     if (set.openings == 0) continue;
     data::Ranges left = InPasses(spans);
-    if (may_give_up) GiveUp(set, left.Take(set.tried), "it was skipped, empty or unusable twice");
-    if (may_give_up) set.tried.Add(left);
+    if (may_give_up) {
+      auto& [once, twice] = set.tried;
+      GiveUp(set, left.Take(twice), "it was skipped, empty or unusable three times");
+      twice.Add(left.Within(once));
+      once.Add(left);
+    }
     for (const data::Span& span : left) data::Append(set.waiting, span);
   }
 }
 
 void Stock::GiveUp(Set& set, const data::Ranges& places, std::string_view why) {
   if (places.empty()) return;
-  set.tried.Remove(places);
+  for (data::Ranges& tried : set.tried) tried.Remove(places);
   set.failed.Add(places);
   hurries_ = true;
   if (warnings_.size() >= kMostWarnings) return;
@@ -326,7 +330,9 @@ void Stock::OnFate(std::uint64_t first_update, std::uint64_t last_update, bool a
     data::Add(each->second, places);
   }
   if (!applied) return;
-  for (const auto& [key, spans] : places) sets_.at(key).tried.Remove(data::Ranges(spans));
+  for (const auto& [key, spans] : places) {
+    for (data::Ranges& tried : sets_.at(key).tried) tried.Remove(data::Ranges(spans));
+  }
   if (last_update < first_clean_update_) return;
   suspects_.OnApplied();
   TrySuspects();

@@ -2,6 +2,7 @@
 // of their update. A pure state machine.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <list>
@@ -102,7 +103,9 @@ class Stock {
     data::Spans unused;   // Earlier passes come first, and then what came first.
     data::Ranges barred;  // These two are as in proto::DataClaim.
     data::Ranges failed;
-    data::Ranges tried;   // They have been passed over once.
+    // Those that have been passed over once, and twice. A loss scaler may skip a sound batch twice,
+    // since DeepSpeed's and Megatron's lower the scale only at the second overflow.
+    std::array<data::Ranges, 2> tried;
     data::Spans waiting;  // Those of them that come again after the next step.
     std::string claimed;  // Its last part of a claim, without `asked`. Empty if another is due.
     std::uint64_t claimed_passes = 0;  // Zero unless the hub has `asked`.

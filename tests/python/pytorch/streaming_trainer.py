@@ -1,5 +1,6 @@
 """Trainers get the files of a stream of the package `datasets` from the run."""
 
+import resource
 import sys
 
 import datasets
@@ -13,7 +14,7 @@ seen = []
 
 
 class Noting(torch.nn.Linear):
-    def forward(self, input_ids):
+    def forward(self, input_ids, **_):
         seen.extend(input_ids.flatten().tolist())
         return {"loss": self.weight.mean()}
 
@@ -38,3 +39,19 @@ for end in (1, 81):
     callbacks = [HeadwaterCallback(name=f"again-{end}", start_step=80, data=Data("again", FILES))]
     Trainer(Noting(1, 256), options, None, stream, callbacks=callbacks).train()
 assert sorted(seen[5:]) == [*range(FILES * ROWS)], seen
+
+
+class WithPlainLoader(Trainer):
+    def get_train_dataloader(self):
+        return torch.utils.data.DataLoader(self.train_dataset, 5, num_workers=1)
+
+
+# Each row has 21 tensors, so one chunk has more than the process may open files.
+seen.clear()
+resource.setrlimit(resource.RLIMIT_NOFILE, (200, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
+wide = stream.map(lambda row: {str(at): torch.zeros(1) for at in range(20)}).with_format("torch")
+options = TrainingArguments(sys.argv[1], max_steps=40, **usual)
+for start in 161, 201:
+    callbacks = [HeadwaterCallback(name=f"plain-{start}", start_step=start)]
+    WithPlainLoader(Noting(1, 256), options, None, wide, callbacks=callbacks).train()
+assert sorted(seen) == [*range(FILES * ROWS)], seen

@@ -81,7 +81,7 @@ def test_asking_whether_batches_remain_leaves_those_of_the_workers(run):
 
 
 @pytest.mark.parametrize("kind", ["fused", "plain", "two optimizers", "per_step and give_back"])
-def test_a_step_that_the_scaler_skips_gets_one_more_try(run, caplog, kind):
+def test_a_step_that_the_scaler_skips_gets_two_more_tries(run, caplog, kind):
     model = torch.nn.Linear(4, 4)
     groups = [[model.weight], [model.bias]] if kind == "two optimizers" else [model.parameters()]
     optimizers = [torch.optim.SGD(each, 0.001, fused=kind == "fused") for each in groups]
@@ -99,7 +99,7 @@ def test_a_step_that_the_scaler_skips_gets_one_more_try(run, caplog, kind):
             model.zero_grad()
             if overflows and per_step:
                 batches.give_back()
-    assert sorted(tried) == sorted([*range(12), 0, 1, 5])
+    assert sorted(tried) == sorted([*range(12), 0, 1, 5, 5])
     assert in_ledger(run) == [*range(5), *range(6, 12)]
     assert "gives up on sample 5" in caplog.text
 
@@ -264,3 +264,20 @@ def test_ranks_split_each_batch_and_end_together(run, monkeypatch, script):
     monkeypatch.setenv("HEADWATER_HUB", run.options()["hub"])
     monkeypatch.setenv("HEADWATER_CREDENTIALS", str(run.options()["credentials"]))
     launch(Path(__file__).with_name(script), run.folder, ranks=2)
+
+
+def test_a_loader_that_the_loop_has_left_holds_no_samples(plain_run):
+    first, second, data = Climber(plain_run), Climber(plain_run), Data("rows", 40)
+    batches, trained = first.site.batches(data, 4), []
+    for batch in islice(DataLoader(range(40), batch_sampler=batches, num_workers=2), 2):
+        trained += batch.tolist()
+        first.climb(1)
+    first.climb(1)
+    assert not batches._supply._ahead
+    for batch in second.site.batches(data, 4):
+        trained += batch
+        second.climb(1)
+        first.climb(1)
+        if len(trained) == 40:
+            break
+    assert sorted(trained) == [*range(40)]

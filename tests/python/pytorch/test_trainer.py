@@ -396,3 +396,20 @@ def test_a_bf16_model_with_decay_is_stopped_until_it_makes_a_change_that_is_name
     with pytest.raises(headwater.HeadwaterError, match=r'weight_decay=0.*optim="adamw_torch"'):
         train()
     assert len(train(**change).rates) == 5
+
+
+def test_a_plain_loader_with_workers_gets_the_runs_samples(plain_run):
+    rows = []
+    for start in 0, 5:
+        job = Job(plain_run, 80, options={"start_step": start}, max_steps=5)
+        loader = torch.utils.data.DataLoader(job.trainer.train_dataset, 8, num_workers=1)
+        job.trainer.get_train_dataloader = lambda loader=loader: loader
+        rows += job.train().model.rows
+    assert sorted(rows) == [*range(80)]
+
+
+def test_a_trainer_whose_batches_are_not_its_loaders_is_told_so(plain_run):
+    job = Job(plain_run, 80, max_steps=5)
+    job.trainer.get_batch_samples = lambda *_: ([job.trainer.train_dataset[:8]], None)
+    with pytest.raises(headwater.HeadwaterError, match="don't come from its loader"):
+        job.train()

@@ -1,0 +1,13 @@
+# A Trainer with workers hung on a stream of tensors
+
+**Found by** an independent test of the clients.
+
+**How it showed.** With three columns and a limit of 1,024 open files, the worker logged "Too many open files", and the Trainer waited for ever.
+
+**Cause.** The callback's worker sent 256 rows at a time, uncollated. torch gives each tensor that leaves a worker a shared file of its own.
+
+**Fix.** A chunk goes as pickled bytes. Each tensor is cloned first, since a view would take its whole batch along.
+
+**Test.** The end of `streaming_trainer.py`.
+
+**Cost.** Each tensor is copied, where it was shared. The time was not measured.

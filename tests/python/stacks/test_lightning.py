@@ -1,0 +1,59 @@
+"""Lightning trains on two of the run's sets, with a loader for each."""
+
+from collections import Counter
+
+import headwater
+import lightning
+import pytest
+import torch
+from command import objects
+from lightning.pytorch.utilities import CombinedLoader
+from torch.utils.data import DataLoader
+
+
+class Noting(lightning.LightningModule):
+    def __init__(self):
+        super().__init__()
+        self.w = torch.nn.Parameter(torch.ones(256))
+        self.sgd, self.trained = torch.optim.SGD([self.w], 2**-10), [Counter(), Counter()]
+
+    def training_step(self, batch):
+        for counts, rows in zip(self.trained, batch, strict=True):
+            counts.update([] if rows is None else rows.tolist())
+        return self.w.sum()
+
+    def configure_optimizers(self):
+        return self.sgd
+
+
+def listed(run, number, kind):
+    lines = objects("data", run.folder, "--from=0", "--samples", "--set", number)
+    return Counter(index for line in lines for each in line[kind] for index in each["indices"])
+
+
+@pytest.mark.parametrize(
+    ("mode", "accumulated", "workers", "passes", "distinct"),
+    [
+        ("max_size_cycle", 1, 0, 1, [40, 40]),
+        ("max_size_cycle", 3, 1, 1, [40, 40]),
+        ("max_size_cycle", 1, 0, None, [56, 40]),
+        ("min_size", 3, 0, 1, [40, 40]),
+        ("max_size", 3, 1, 1, [56, 40]),
+    ],
+)
+def test_the_ledger_has_just_what_was_trained(
+    plain_run, mode, accumulated, workers, passes, distinct
+):
+    site = plain_run.join(headwater.join, model := Noting(), model.sgd)
+    sets = headwater.Data("long", 56), headwater.Data("short", 40, passes=passes)
+    samplers = [site.batches(each, 4, per_step=accumulated) for each in sets]
+    loaders = [DataLoader(range(56), batch_sampler=x, num_workers=workers) for x in samplers]
+    quiet = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}
+    trainer = lightning.Trainer(
+        accelerator="cpu", max_epochs=1, accumulate_grad_batches=accumulated, **quiet
+    )
+    trainer.fit(model, CombinedLoader(loaders, mode))
+    site.leave()
+    assert [*map(len, model.trained)] == distinct
+    for number, trained in enumerate(model.trained):
+        assert listed(plain_run, number, "samples") == trained
