@@ -141,7 +141,7 @@ class Site {
 
   // Call after each optimizer step, with the tokens that the whole site trained on. It may change
   // the weights. It never waits for the network, and fails only if the hub refuses this site for
-  // good.
+  // good, or if the loop has misused BeforeUpdate.
   Status Step(std::uint64_t tokens) { return PlanAndStep(tokens); }
 
   // The two halves of Step, for a site of several ranks or with its weights on a device. With an
@@ -217,7 +217,7 @@ class Site {
   virtual Status BeginAgain() = 0;
 
   // Asks the run for samples of these sets, and waits for the first. If no site has opened one of
-  // them before, that takes a majority of the hubs.
+  // them before, that takes a majority of the voters.
   virtual Result<Sampler*> OpenData(const DataOptions& options) = 0;
 };
 

@@ -140,7 +140,7 @@ struct TensorSpec {
 
 // How a client reaches its region's hub.
 struct HubAddress {
-  // "host:port". For a hub of several machines, any of theirs, with commas between them.
+  // "host:port". For a hub of several machines, all of theirs, with commas between them.
   std::string address;
   std::string credentials;  // A PEM file from `headwater init` or `headwater issue`.
 };

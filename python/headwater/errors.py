@@ -6,8 +6,8 @@ class HeadwaterError(Exception):
 
 
 class RefusedError(HeadwaterError):
-    """The hub said no, and asking again won't help."""
+    """The hub said no, or the site had to drop work. Asking again won't help."""
 
 
 class UnavailableError(HeadwaterError):
-    """The hub gave no answer in time, so the outcome is unknown."""
+    """Work was lost with a hub, or the hub gave no answer in time."""

@@ -2,6 +2,7 @@
 
 import dataclasses
 import inspect
+import logging
 import sys
 import traceback
 from collections.abc import Callable, Mapping
@@ -19,7 +20,8 @@ from transformers.trainer_callback import DefaultFlowCallback
 from transformers.trainer_utils import has_length
 
 from headwater.data import Data
-from headwater.errors import HeadwaterError
+from headwater.errors import HeadwaterError, RefusedError
+from headwater.events import say
 from headwater.pytorch import TorchSite, join
 from headwater.pytorch.loaders import LeasedLoader
 from headwater.pytorch.reseeding import reseed_process, reshuffle
@@ -151,7 +153,17 @@ class HeadwaterCallback(TrainerCallback):
         if not self.site:
             return
         with self._cleanup:
-            self.site.leave(self._durable_within_s)
+            try:
+                self.site.leave(self._durable_within_s)
+            except RefusedError as error:
+                if not self._was_outrun(self.site):
+                    raise
+                say(logging.WARNING, f"other sites have finished the run, and {error}")
+
+    def _was_outrun(self, site: TorchSite) -> bool:
+        """Whether others ended the run while this site was busy, as with a long evaluation."""
+        has_ended = site.progress.steps - self._start_step >= FINISHED_SHARE * self._last_step
+        return has_ended and any(each.is_stale for each in site.receipts[-1:])
 
     def _is_new_phase(self, saved: Mapping[str, Any]) -> bool:
         """A resumed Trainer has the checkpoint's rates. That is right only within one phase."""

@@ -47,7 +47,7 @@ class Shard(NamedTuple):
 
 
 class HeldVersion:
-    """A version that the hub keeps until `close`, or until this process ends."""
+    """The hub keeps it until `close`, or until this process ends or is silent for 30 s."""
 
     def __init__(self, reader: _native.Reader, native: _native.HeldVersion) -> None:
         self._reader, self._native = reader, native
@@ -145,7 +145,7 @@ class Reader:
         """Gives ever newer versions, and waits through outages. It never ends by itself.
 
         Each version is loaded into `model` first, and is held until the loop takes the next. A
-        slow loop skips versions, but none that is pinned.
+        slow loop skips versions, but no pinned one that the hub has.
         """
         last, trouble = None, ""
         while True:

@@ -57,6 +57,11 @@ class Receipt:
     kept: float = 1.0  # The share of their weight that is left after discounts, caps and limits.
     reason: str = ""  # Why that is below 1.
 
+    @property
+    def is_stale(self) -> bool:
+        """Whether they were refused for their age, by the ledger or already by the hub."""
+        return self.verdict == "refused_stale" or self.refusal.startswith("it is stale")
+
 
 @dataclass(frozen=True)
 class Place:

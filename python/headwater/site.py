@@ -166,7 +166,7 @@ class Site:
         part: Part | None = None,
         per_step: int | None = None,
     ) -> Batches:
-        """Lists of indices that no other site gets in the same pass. Call it on every rank.
+        """Lists of indices that are this site's to train in this pass. Call it on every rank.
 
         Iterate over it, or give it to a DataLoader as its `batch_sampler`. The next step holds all
         the batches that the loop has received by then.
@@ -192,7 +192,7 @@ class Site:
         part: Part | None = None,
         at_once: int = 1,
     ) -> Stream[Row]:
-        """Lists of `size` rows, from files that no other site gets in the same pass.
+        """Lists of `size` rows, from files that are this site's to train in this pass.
 
         `read` gives the rows of the file with that index, in the same order on every rank. It mixes
         `at_once` files. A file is done once versions hold all of its rows.

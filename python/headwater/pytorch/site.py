@@ -737,7 +737,7 @@ def join(
             parameter, give the pair of it and its first value's index.
         decay: The share of a parameter that a step's weight decay takes, as a function of the
             group and the parameter, or 0. A dict gives one for each class of optimizer. An
-            optimizer with weight decay needs it, unless its `step` is torch's own.
+            optimizer with weight decay needs it, unless docs/training/weight-decay.md lists it.
         rounding: How the optimizers in `decay` round into parameters of 16 bits: to the
             "nearest" value, or "unbiased", as stochastic rounding and Kahan sums are.
 

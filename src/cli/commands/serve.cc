@@ -407,7 +407,7 @@ void AddServe(CommandLine& line) {
               "A folder that a reboot empties. The default is under /dev/shm");
   command
       .Add("--stop-s", &arguments.stop_s,
-           "How long a stop may wait for the last delta. By default, for as long as data moves")
+           "How long a stop may wait for the last delta. By default, an hour while data moves")
       .Between(0, 86'400)
       .Notes(arguments.has_stop_s);
 }

@@ -6,13 +6,15 @@ import random
 import sys
 import time
 import types
+from contextlib import nullcontext
 from pathlib import Path
 
 import headwater
 import pytest
 import torch
+from headwater import RefusedError
 from headwater.huggingface import HeadwaterCallback
-from local_run import PATIENCE_S, headwater_command, output_of, step_until
+from local_run import PATIENCE_S, LocalRun, headwater_command, output_of, step_until
 from loops import Climber, first_weights
 from torch import nn
 from transformers import Trainer, TrainerCallback, TrainingArguments
@@ -178,6 +180,23 @@ def test_a_job_makes_no_step_once_others_have_ended_the_run_but_saves(any_run):
     job.callback.on_train_end = lambda *_, **__: job.callback.site.close()
     assert len(job.train().rates) == 1
     assert (any_run.folder / "trainer/checkpoint-1").exists()
+
+
+@pytest.mark.parametrize("is_finished", [True, False])
+def test_a_stale_last_update_fails_a_job_only_if_the_run_is_unfinished(tmp_path, is_finished):
+    def let_another_go_on(*_, **__):
+        with (other := Climber(run, tokens_per_step=8 * LENGTH)).site:
+            step_until(lambda: other.site.version.number > 45, lambda: other.climb(1))
+        made = other.site.progress.steps
+        job.callback._last_step = made + 1 if is_finished else 2 * made
+        job.trainer.control.should_training_stop = True
+
+    with LocalRun(tmp_path / "run", LocalRun.QUICK, regions=["north"]) as run:
+        job = Job(run, max_steps=100)
+        job.on_step_end = let_another_go_on
+        with nullcontext() if is_finished else pytest.raises(RefusedError, match="stale"):
+            job.train()
+    assert job.callback.site.receipts[-1].is_stale
 
 
 def test_a_run_that_it_begins_counts_in_the_unit_that_it_was_given(any_run):

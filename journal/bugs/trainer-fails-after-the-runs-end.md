@@ -1,0 +1,12 @@
+# A Trainer that was busy while others finished the run could still fail
+
+**Found by** a rerun of the case of an independent test of the clients, after its first fix had passed.
+
+**How it showed.** One site was in a long evaluation while another made all 200 steps. The first made one more step, and `train()` raised that its last update was stale.
+
+**Cause.** The first fix stopped the job once the run had `max_steps`. But the run's count may end a little short of the last site's. And any steps that were unsent during the evaluation are stale too, with no further step.
+
+**Fix.** If the last update was refused for its age, and the run has made 95% of the job's steps, the callback warns and ends well. That is the share at which a new job already counts the run as finished.
+The work is still in no version, and its samples aren't done. Any other refusal still raises.
+
+**Test.** `test_a_stale_last_update_fails_a_job_only_if_the_run_is_unfinished`.
