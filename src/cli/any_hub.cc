@@ -130,6 +130,14 @@ Result<Voters> AnyHub::AskVoters() {
   return Voters{answer->electorate().voters().changes(), answer->electorate().voters().regions()};
 }
 
+Result<std::uint64_t> AnyHub::AskLedgerSize() {
+  proto::Question question;
+  question.mutable_find();
+  const auto answer = Ask(Proof::kMajority, question, proto::Answer::kFindings);
+  HW_TRY(answer);
+  return answer->findings().ledger_size();
+}
+
 void AnyHub::Pause() {
   std::this_thread::sleep_for(kPause);
   if (confirmed_at_ && Clock::now() >= *confirmed_at_ + kProofLasts) Doubt();

@@ -30,6 +30,8 @@ class AnyHub {
                             proto::Answer::KindCase expected);
   // With kMajority.
   Result<Voters> AskVoters();
+  // For a wish that must not count if it arrives after a later change. With kMajority.
+  Result<std::uint64_t> AskLedgerSize();
 
   // Call between two questions about something that has yet to happen. A hub that is cut off would
   // never learn of it, so after a while this asks for the proof again.

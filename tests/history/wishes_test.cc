@@ -52,6 +52,34 @@ TEST(Wishes, AnUnpinThatReachesTheLeaderLateUndoesNoLaterPin) {
   EXPECT_EQ(run.ledger().size(), entries);
 }
 
+TEST(Wishes, ACommandThatReachesItsHubLateUndoesNoLaterOne) {
+  ScriptedRun run({});
+  ASSERT_TRUE(run.Advance(kEvery + 4) && run.Drain());
+  const auto set_state = [&](proto::Quarantine::State state, std::uint64_t seen) {
+    proto::QuarantineList wishes;
+    *wishes.add_entries() = MakeQuarantine(2, "", state);
+    wishes.set_changed_at(seen);
+    EXPECT_TRUE(run.head(0).quarantines().Ask(wishes).ok());
+    run.Pass(5);
+    return run.ledger().quarantines().At(2, "");
+  };
+  using Quarantine = proto::Quarantine;
+  ASSERT_TRUE(run.Wish(0, Wish::PIN, kEvery).ok());
+  ASSERT_EQ(set_state(Quarantine::ORDERED, run.ledger().size()), Quarantine::ORDERED);
+  const std::uint64_t seen = run.ledger().size();
+  ASSERT_TRUE(run.Wish(0, Wish::UNPIN, kEvery).ok() && run.Wish(0, Wish::PIN, kEvery).ok());
+  ASSERT_EQ(set_state(Quarantine::NONE, run.ledger().size()), Quarantine::NONE);
+  ASSERT_EQ(set_state(Quarantine::ORDERED, run.ledger().size()), Quarantine::ORDERED);
+
+  Wish unpin;
+  unpin.set_kind(Wish::UNPIN);
+  unpin.set_version(kEvery);
+  unpin.set_pins_at(seen);
+  ASSERT_TRUE(run.head(0).history().Ask(unpin).ok());
+  EXPECT_EQ(set_state(Quarantine::NONE, seen), Quarantine::ORDERED);
+  EXPECT_TRUE(run.kept().contains(kEvery) && run.kept().at(kEvery).pinned());
+}
+
 // Gives two hubs new disks. `recent` is then a version that only hub 0 can rebuild.
 void LeaveOneHolder(ScriptedRun& run, VersionNumber& recent) {
   ASSERT_TRUE(run.Advance(3 * kEvery + 2) && run.Drain());

@@ -36,7 +36,12 @@ Result<proto::History> List(AnyHub& hubs, Proof proof,
                             const std::optional<proto::Wish>& wish = std::nullopt) {
   proto::Question question;
   question.mutable_history();
-  if (wish) *question.mutable_wish() = *wish;
+  if (wish) {
+    const Result<std::uint64_t> seen = hubs.AskLedgerSize();
+    HW_TRY(seen);
+    *question.mutable_wish() = *wish;
+    question.mutable_wish()->set_pins_at(*seen);
+  }
   const auto answer = hubs.Ask(proof, question, proto::Answer::kHistory);
   HW_TRY(answer);
   return answer->history();

@@ -39,7 +39,12 @@ Quarantine::State StateIn(const proto::QuarantineList& list, const Quarantine& m
 Result<proto::QuarantineList> Ask(AnyHub& hubs, const std::optional<Quarantine>& wish) {
   proto::Question question;
   proto::QuarantineList& wishes = *question.mutable_quarantines();
-  if (wish) *wishes.add_entries() = *wish;
+  if (wish) {
+    const Result<std::uint64_t> seen = hubs.AskLedgerSize();
+    HW_TRY(seen);
+    *wishes.add_entries() = *wish;
+    wishes.set_changed_at(*seen);
+  }
   const auto answer = hubs.Ask(AnyHub::Proof::kMajority, question, proto::Answer::kQuarantines);
   HW_TRY(answer);
   return answer->quarantines();

@@ -52,6 +52,9 @@ Result<proto::History> HistoryDesk::List() const {
 Status HistoryDesk::Ask(const proto::Wish& wish) {
   const LedgerTip& tip = context_.ledger.tip();
   if (Granted(wish, tip)) return {};
+  // A command names the ledger's size that it has seen. One that is still there asks again.
+  if (wish.kind() != proto::Wish::RESTORE && wish.pins_at() != 0 && wish.pins_at() < tip.pins_at)
+    return {};
   const std::pair key(wish.kind(), VersionNumber(wish.version()));
   if (wish.kind() == proto::Wish::RESTORE) HW_TRY(CheckRestore(wish.version()));
   const Result<bool> prepared = pending_.contains(key) ? Prepared(pending_.at(key)) : false;

@@ -29,6 +29,8 @@ bool IsInBackup(const HeadContext& context, const Quarantine& entry) {
 
 Result<proto::QuarantineList> QuarantineDesk::Ask(const proto::QuarantineList& wishes) {
   const Quarantines& known = context_.ledger.quarantines();
+  // A command names the ledger's size that it has seen. One that is still there asks again.
+  if (wishes.changed_at() != 0 && wishes.changed_at() < known.changed_at()) return known.List();
   for (const Quarantine& entry : wishes.entries()) {
     if (known.Has(entry)) continue;
     HW_TRY(Check(entry));
