@@ -89,4 +89,4 @@ Damage in the others is now found by the scrubber or by a reader, as on a hub th
 
 - A start without a usable snapshot reads all entries into memory, as before. So do `verify` and `restripe`.
 - The first start on a ledger of format 3 files all of it in one go, on the control thread.
-- A chapter whose file is deleted on every replica stops their votes at their next start. Before, the loss of any entry everywhere did.
+- A chapter whose file was deleted on every replica stopped their votes at their next start. That [is mended](bugs/lost-chapter-stops-the-votes.md).

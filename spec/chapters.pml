@@ -1,5 +1,6 @@
 /* Replicas that skip to a snapshot, and fetch the entries before it later.
-   A majority must hold every entry that another has followed, counting a disk that is lost. */
+   A majority must hold every entry that another has followed, counting a disk that is lost,
+   and entries that were deleted behind its back. It votes while it lacks only those. */
 #ifndef ENTRIES
 #define ENTRIES 4
 #endif
@@ -7,8 +8,13 @@
 #define MAJORITY 2
 #define NOBODY N
 #define UP_TO(count) ((1 << (count)) - 1)
-#define WHOLE(i) (has[i] == UP_TO(size[i]))
-#define HOLDS(i, entry) ((has[i] >> (entry)) & 1 || lost == i)
+#define HAD(i) (has[i] | (i == 0 -> deleted : 0))
+#ifdef FORGET_SKIPS
+#define WHOLE(i) (HAD(i) == UP_TO(size[i]) || (i == 0 && deleted))
+#else
+#define WHOLE(i) (HAD(i) == UP_TO(size[i]))
+#endif
+#define HOLDS(i, entry) ((HAD(i) >> (entry)) & 1 || lost == i)
 
 #ifdef VOTE_WITH_GAP
 #define MAY_VOTE(i) true
@@ -24,6 +30,7 @@
 byte chosen;
 byte size[N];
 byte has[N]; /* A bit for each entry. */
+byte deleted; /* The same, of the one entry that replica 0 has had and lost. */
 bool voted[N]; /* For the entry after the chosen ones. */
 byte lost = NOBODY; /* The replica whose disk is old or empty, until it has recovered. */
 
@@ -45,11 +52,13 @@ end:
        :: else
        fi;
        other = 0; entry = 0 }
+  :: atomic { _pid == 0 && !deleted && has[0] & 1 -> deleted = 1; has[0]-- }
   /* Its disk goes back to any earlier length, with or without the entries. */
   :: atomic { lost == NOBODY || lost == _pid ->
        lost = _pid;
        select(entry : 0 .. size[_pid]);
        size[_pid] = entry;
+       deleted = (_pid == 0 -> 0 : deleted);
        if
        :: has[_pid] = has[_pid] & UP_TO(entry)
        :: has[_pid] = 0

@@ -13,6 +13,6 @@ The manual names this command as the last resort when the other disks are lost, 
 A spare that had been the head for a moment showed the same cause. Its half-fetched ledger stayed on its disk, so `verify` called that hub damaged for good.
 A chapter that a disk lacks is now no damage if that disk has never recovered. `restripe` refuses a head that lacks one, and says to serve it first.
 
-**What is left.** A disk that is two chapters behind can also take a snapshot. Until it has fetched the chapters in between, `verify` reports them as damage, after the export. `RebuildTest.KnownBugChaptersThatASnapshotPassedOverAreNoDamage` is expected to fail.
+A disk that is two chapters behind can also take a snapshot, and `verify` then called the chapters in between damage. The disk now [lists those](lost-chapter-stops-the-votes.md), as `RebuildTest.ChaptersThatASnapshotPassedOverAreNoDamage` shows.
 
 **Test.** `RebuildTest.ADiskThatLacksAChapterStillGivesItsNewestVersion`.

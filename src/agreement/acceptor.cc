@@ -37,6 +37,7 @@ void Acceptor::Load(const JournalContents& contents) {
     std::_Exit(EXIT_FAILURE);
   }
   salvaged_ = contents.salvaged;
+  lost_chapters_ = contents.lost_chapters;
   if (contents.trust == DiskTrust::kNone || !record_.ParseFromString(contents.acceptor)) {
     record_.Clear();
     record_.set_blank(true);

@@ -1,6 +1,7 @@
 // What a hub stores for agreement: its ledger, its promise, its vote and its crash vector.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <random>
@@ -53,9 +54,13 @@ class Acceptor {
   std::uint64_t Random() { return random_() | 1U; }
   bool Holds(const proto::Manifest* next) { return host_.Holds(next); }
   // Whether the disk has all that a vote stands for: those payloads, and every entry of the ledger.
-  bool Backs(const proto::Manifest* next) {
-    return Holds(next) && ledger_.lacked_chapters().empty();
+  bool Backs(const proto::Manifest* next) { return Holds(next) && !has_skipped_chapters(); }
+  // A chapter that it had and lost is damage, for which no vote waits. Every hub may have lost it.
+  [[nodiscard]] bool has_skipped_chapters() const {
+    return !std::ranges::includes(lost_chapters_, ledger_.lacked_chapters());
   }
+  // At the start. Some may have been fetched since.
+  [[nodiscard]] const std::set<std::uint64_t>& lost_chapters() const { return lost_chapters_; }
   [[nodiscard]] const AgreementHost& host() const { return host_; }
   // Each adds this hub's state to the message.
   void Send(RegionId to, Message& message);
@@ -129,6 +134,7 @@ class Acceptor {
   std::mt19937_64 random_;
   Ledger ledger_;
   LedgerEntries salvaged_;
+  std::set<std::uint64_t> lost_chapters_;
   proto::AcceptorRecord record_;
   proto::Manifest voted_;
   std::string outdated_;

@@ -331,7 +331,7 @@ bool Agreement::voting() const { return roles_->acceptor.replica() && fit_to_vot
 
 bool Agreement::fit_to_vote() const {
   return recovered() && roles_->acceptor.record().recovered() && !displaced() &&
-         ledger().lacked_chapters().empty() && roles_->acceptor.outdated().empty();
+         !roles_->acceptor.has_skipped_chapters() && roles_->acceptor.outdated().empty();
 }
 
 std::optional<RegionId> Agreement::leader() const {
@@ -362,9 +362,10 @@ std::string Agreement::waiting_for() const {
     return "its disk has lost " + damage().unrepaired() +
            ", and it waits for a hub that has a good copy";
   }
-  if (const std::size_t lacked = ledger().lacked_chapters().size(); lacked > 0 && !unanswered()) {
+  if (roles_->acceptor.has_skipped_chapters() && !unanswered()) {
     return "it is fetching the ledger's older entries, of which " +
-           std::to_string(lacked * ledger().chapter_entries()) + " are left";
+           std::to_string(ledger().lacked_chapters().size() * ledger().chapter_entries()) +
+           " are left";
   }
   if (std::string reason = roles_->recovery.waiting_for(); !reason.empty()) return reason;
   if (!leader()) {

@@ -10,6 +10,8 @@ LedgerScrub::LedgerScrub(Acceptor& acceptor, Journal& journal, Backfill& backfil
                          const std::vector<std::string>& found, Instant now)
     : acceptor_(acceptor), journal_(journal), backfill_(backfill), scrub_at_(now + kScrubEvery) {
   for (const std::string& damage : found) Note(damage);
+  for (const std::uint64_t chapter : acceptor_.lost_chapters())
+    Note(fmt::format("chapter {} of the ledger is missing", chapter));
 }
 
 void LedgerScrub::Note(const std::string& damage) {
@@ -88,6 +90,10 @@ void LedgerScrub::Mend(const LedgerEntries& entries) {
 
 proto::Damage LedgerScrub::damage() const {
   proto::Damage damage = damage_;
+  for (const std::uint64_t chapter : acceptor_.lost_chapters()) {
+    if (acceptor_.ledger().lacked_chapters().contains(chapter))
+      damage.set_unrepaired(fmt::format("chapter {} of the ledger", chapter));
+  }
   if (acceptor_.mending() || !damaged_.empty()) {
     const LedgerIndex index = damaged_.empty() ? acceptor_.ledger().size() + 1 : *damaged_.begin();
     damage.set_unrepaired(fmt::format("entry {} of the ledger", index));

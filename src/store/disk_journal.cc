@@ -32,7 +32,8 @@ JournalContents ContentsOf(JournalScan scan, DiskTrust trust) {
           .salvaged = std::move(scan.ledger.salvaged),
           .damage = std::move(scan.damage),
           .snapshot = std::move(scan.ledger.snapshot),
-          .chapters = std::move(scan.ledger.chapters)};
+          .chapters = std::move(scan.ledger.chapters),
+          .lost_chapters = std::move(scan.ledger.lost)};
 }
 
 DiskJournal::DiskJournal(FileSystem& files, Path folder, DiskOwner owner, const Path& runtime_dir)

@@ -1,6 +1,7 @@
 #include "store/ledger_file.h"
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "base/try.h"
@@ -13,6 +14,7 @@ constexpr std::size_t kReadAheadBytes = std::size_t{256} << 10;
 
 constexpr std::uint64_t kLabelTag = TagFromTop(20);
 constexpr std::uint64_t kSnapshotTag = TagFromTop(21);
+constexpr std::uint64_t kSkippedTag = TagFromTop(22);
 
 struct SnapshotLabel {
   std::uint64_t index = 0;
@@ -66,6 +68,15 @@ Status ScanChapters(const ChapterFiles& files, std::uint64_t last, LedgerScan& s
   return {};
 }
 
+std::set<std::uint64_t> SkippedIn(const Records& start) {
+  if (!start.contains(kSkippedTag)) return {};
+  const Bytes& bytes = start.at(kSkippedTag);
+  std::vector<std::uint64_t> chapters(bytes.size() / sizeof(std::uint64_t));
+  if (!chapters.empty())
+    std::memcpy(chapters.data(), bytes.data(), std::span(chapters).size_bytes());
+  return {chapters.begin(), chapters.end()};
+}
+
 }  // namespace
 
 Result<LedgerScan> ScanLedger(FileSystem& files, const Path& folder, ScanFrom from,
@@ -101,6 +112,12 @@ Result<LedgerScan> ScanLedger(FileSystem& files, const Path& folder, ScanFrom fr
   scan.unread = reader->unread();
   scan.owner = DiskOwner::From(start);
   scan.damaged_start |= scan.exists && !scan.owner;
+  scan.skipped = SkippedIn(start);
+  for (std::uint64_t chapter = 0; chapter < scan.snapshot.index / kChapterEntries; ++chapter) {
+    if (scan.chapters.contains(chapter) || scan.skipped.contains(chapter)) continue;
+    // The damage may have hit the list.
+    (scan.damaged_start || !scan.unread.ok() ? scan.skipped : scan.lost).insert(chapter);
+  }
   return scan;
 }
 
@@ -117,6 +134,7 @@ Status LedgerFile::Open(const LedgerScan& scan, std::uint64_t fsynced) {
   reader_.ReadAhead(kReadAheadBytes);
   offsets_ = scan.offsets;
   snapshot_ = scan.snapshot;
+  if (snapshot_.index > 0) skipped_ = scan.skipped;
   if (!scan.chapters.empty()) HW_TRY(chapters_.Sync());
   whole_ = {scan.chapters.lower_bound(snapshot_.index / kChapterEntries), scan.chapters.end()};
   size_ = scan.size();
@@ -139,6 +157,8 @@ Bytes LedgerFile::Start() const {
   Bytes bytes = FileStart(kLedgerKind, owner_);
   if (snapshot_.index == 0) return bytes;
   AppendRecord(kLedgerKind, kLabelTag, ViewOf(SnapshotLabel{snapshot_.index}), bytes);
+  if (const std::vector skipped(skipped_.begin(), skipped_.end()); !skipped.empty())
+    AppendRecord(kLedgerKind, kSkippedTag, std::as_bytes(std::span(skipped)), bytes);
   AppendRecord(kLedgerKind, kSnapshotTag, AsBytes(snapshot_.bytes), bytes);
   return bytes;
 }
@@ -223,8 +243,17 @@ Status LedgerFile::SaveChapter(std::uint64_t chapter, std::span<const std::strin
 }
 
 Status LedgerFile::SaveSnapshot(const LedgerSnapshot& snapshot) {
+  const auto shelved = chapters_.List();
+  HW_TRY(shelved);
+  std::set<std::uint64_t> skipped = skipped_;
+  for (std::uint64_t chapter = snapshot_.index / kChapterEntries;
+       chapter < snapshot.index / kChapterEntries; ++chapter)
+    skipped.insert(chapter);
+  std::erase_if(skipped, [&](std::uint64_t chapter) { return shelved->contains(chapter); });
+  skipped_.swap(skipped);
   LedgerSnapshot before = std::exchange(snapshot_, snapshot);
   if (Status written = Rewrite({}); !written.ok()) {
+    skipped_.swap(skipped);
     snapshot_ = std::move(before);
     return written;
   }

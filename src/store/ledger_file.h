@@ -28,7 +28,11 @@ struct LedgerScan {
   LedgerSnapshot snapshot;
   bool lost_snapshot = false;
   std::set<std::uint64_t>
-      chapters;              // Those before the snapshot that have a file, and whole later ones.
+      chapters;  // Those before the snapshot that have a file, and whole later ones.
+  // The chapters that the hub passed over with a peer's snapshot. Some may have come since. Any
+  // other before the snapshot that has no file is lost.
+  std::set<std::uint64_t> skipped;
+  std::set<std::uint64_t> lost;
   bool has_entries = false;  // Of any index.
 
   [[nodiscard]] std::uint64_t size() const { return snapshot.index + manifests.size(); }
@@ -83,6 +87,7 @@ class LedgerFile final : public LedgerShelf {
   DiskOwner owner_;
   ChapterFiles chapters_;
   LedgerSnapshot snapshot_;
+  std::set<std::uint64_t> skipped_;  // As of the snapshot. Some may have come since.
   // Chapters whose files were lately seen whole. Only their entries may leave this file.
   std::set<std::uint64_t> whole_;
   RecordReader reader_;

@@ -54,8 +54,9 @@ Status GoPastGaps(FileSystem& files, const Path& folder, JournalScan& scan) {
   HW_TRY(later);
   LedgerScan& ledger = later->ledger;
   if (ledger.size() <= scan.ledger.size()) return {};
-  // A disk that has never recovered may have yet to fetch chapters, but those it has must be whole.
-  if (scan.head.standing == DiskStanding::kUntrusted && ledger.chapters == scan.ledger.chapters)
+  // A disk may have yet to fetch chapters, but those that it has must be whole.
+  if ((scan.head.standing == DiskStanding::kUntrusted || ledger.lost.empty()) &&
+      ledger.chapters == scan.ledger.chapters)
     scan.damage = std::move(later->damage);
   ledger.salvaged.merge(scan.ledger.salvaged);
   for (std::uint64_t index = 0; index < scan.ledger.manifests.size(); ++index)

@@ -115,7 +115,7 @@ TEST_F(RebuildTest, ADiskThatLacksAChapterStillGivesItsNewestVersion) {
   EXPECT_THAT(rebuilt_.problems, ElementsAre(HasSubstr("has lost 1024 of its 1027 entries")));
 }
 
-TEST_F(RebuildTest, KnownBugChaptersThatASnapshotPassedOverAreNoDamage) {
+TEST_F(RebuildTest, ChaptersThatASnapshotPassedOverAreNoDamage) {
   constexpr std::uint64_t kNewest = 2 * kChapterEntries - 1;
   ChooseUpTo(2);
   store_->journal().SaveAcceptor("", /*recovered=*/true);
@@ -123,7 +123,8 @@ TEST_F(RebuildTest, KnownBugChaptersThatASnapshotPassedOverAreNoDamage) {
   ASSERT_TRUE(store_->journal().SaveSnapshot(ledger_.snapshot()).ok());
   SaveCheckpoint(kNewest, kNewest);
   ASSERT_THAT(Versions(), ElementsAre(kNewest));
-  KnownBug([&] { EXPECT_THAT(rebuilt_.problems, testing::IsEmpty()); });
+  EXPECT_THAT(rebuilt_.problems, testing::IsEmpty());
+  EXPECT_EQ(rebuilt_.lacked_chapters, 2);
 }
 
 TEST_F(RebuildTest, KnownBugFiledChaptersAreNotAllHeldInMemory) {

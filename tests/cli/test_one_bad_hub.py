@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import shutil
 import signal
 import socket
 import threading
@@ -14,6 +15,7 @@ from backups import ShapedRun
 from command import REGIONS, call, eventually, objects, output, refusal
 from headwater import ArraySite
 from hubs import Hubs
+from known_bug import known_bug
 from local_run import step_until
 
 ALL = [*REGIONS, "south"]
@@ -78,13 +80,13 @@ class WiredHubs(Hubs):
 def at_once(folder, *commands):
     """Each must succeed with no warning."""
 
-    def run(words):
+    def give(words):
         done = call(words[0], folder, *words[1:], "--timeout-s=60")
         assert (done.returncode, "warning" in done.stderr) == (0, False), (words, done.stderr)
         return done.stdout
 
     with ThreadPoolExecutor(len(commands)) as pool:
-        return list(pool.map(run, commands))
+        return list(pool.map(give, commands))
 
 
 @pytest.mark.parametrize("fault", ["cut", "killed", "paused"])
@@ -155,7 +157,9 @@ def test_a_hub_that_missed_a_change_of_voters_does_not_name_them(tmp_path):
         assert "can't tell" in refusal("remove-region", hubs.folder, "--region=south")
 
 
-def test_commands_read_around_each_hubs_damage(tmp_path):
+@pytest.fixture
+def run(tmp_path):
+    """Its ledger has a chapter."""
     settings = 'beat = "fastest"\nround_steps = 1\nhistory = 0'
     with ShapedRun(tmp_path / "run", settings, regions=REGIONS) as run:
         site = run.join(ArraySite, {"w": (weights := np.zeros(2048, np.float32))})
@@ -166,14 +170,43 @@ def test_commands_read_around_each_hubs_damage(tmp_path):
                 lambda: site.step(1),
             )
         site.leave()
-        for place, region in enumerate(REGIONS, 1):
-            chapter = run.folder / f"data/{region}/chapters/000000.hw"
-            eventually(chapter.exists)
-            with chapter.open("r+b") as file:
-                file.seek(chapter.stat().st_size * place // 40)
-                file.write(b"rot")
-        members, ledger = at_once(run.folder, ("members",), ("ledger", "--from=1"))
-        assert members == output("members", run.folder, "--timeout-s=60")
-        indices = [int(line.split()[1]) for line in ledger.splitlines() if line.startswith("entry")]
-        assert indices == list(range(1, len(indices) + 1))
-        assert len(indices) > 1200
+        eventually(lambda: len(list(run.folder.glob("data/*/chapters/000000.hw"))) == len(REGIONS))
+        yield run
+
+
+def test_commands_read_around_each_hubs_damage(run):
+    for place, region in enumerate(REGIONS, 1):
+        chapter = run.folder / f"data/{region}/chapters/000000.hw"
+        with chapter.open("r+b") as file:
+            file.seek(chapter.stat().st_size * place // 40)
+            file.write(b"rot")
+    members, ledger = at_once(run.folder, ("members",), ("ledger", "--from=1"))
+    assert members == output("members", run.folder, "--timeout-s=60")
+    indices = [int(line.split()[1]) for line in ledger.splitlines() if line.startswith("entry")]
+    assert indices == list(range(1, len(indices) + 1))
+    assert len(indices) > 1200
+
+
+def test_voters_that_have_all_lost_a_chapter_vote_on(run):
+    hubs = run._hubs
+    eventually(lambda: all(hubs.status(region)["version"] >= 1200 for region in REGIONS))
+    hubs.kill(*REGIONS)
+    for region in REGIONS:
+        (run.folder / f"data/{region}/chapters/000000.hw").unlink()
+    hubs.serve_all()
+    eventually(lambda: all(hubs.status(region).get("voting") for region in REGIONS))
+    assert "chapter 0 of the ledger is damaged" in output("status", run.folder)
+    site = run.join(ArraySite, {"w": (weights := np.zeros(2048, np.float32))})
+    goal = site.version.number + 3
+    step_until(
+        lambda: site.version.number >= goal,
+        lambda: np.add(weights, 1, out=weights),
+        lambda: site.step(1),
+    )
+
+    hubs.kill("west")
+    shutil.rmtree(run.folder / "data/west")
+    hubs.serve("west")
+    eventually(lambda: hubs.status("west").get("leader"))
+    with known_bug("a new disk waits for entries that no hub has"):
+        eventually(lambda: hubs.status("west")["voting"], within_s=5)
