@@ -113,6 +113,7 @@ The goal probably needs a cut that keeps the slices of its surviving owners, or 
 
 - A new holder's load and replay were not measured at 13B. If they are too slow, a spare could also keep its copies' models in memory.
 - A ledger can't be borrowed. So a spare always keeps stripe 0, but an emptied head with no spare fetches the ledger's snapshot over the WAN.
-- A copy is not scrubbed. Damage shows at the takeover, and is then repaired from the other regions.
+- Copies were not scrubbed at first. A keeper now reads its copies at up to 8 MB/s each while it has nothing to fetch. It takes a damaged payload again, and a copy with a damaged ledger whole.
+  `StripeCopyTest.AScrubFindsDamageInAPayloadOrInTheLedger` shows that.
 - A machine never deletes the store of a stripe that it once held, and handovers leave more of those.
 - [Versions still stop](bugs/returning-head-cannot-vote.md) if the third replica dies just as a spare announces itself. A copy shortens the time before that moment, and not the moment.

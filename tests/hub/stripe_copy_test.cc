@@ -122,6 +122,31 @@ TEST_F(StripeCopyTest, ANewHeadOfAnOldRunStartsFromASnapshotAndHasEveryChapter) 
   EXPECT_THAT(contents.damage, IsEmpty());
 }
 
+TEST_F(StripeCopyTest, AScrubFindsDamageInAPayloadOrInTheLedger) {
+  const CopyList list{{Checkpoint(4), Step(5)}};
+  ASSERT_TRUE(Follow(list).ok());
+  ASSERT_TRUE(copy_->ledger()->Append(Entries(9)).ok());
+  const auto scrub = [&] {
+    for (int call = 0; call < 6; ++call) copy_->Scrub();
+  };
+  scrub();
+  EXPECT_THAT(copy_->Plan(list), IsEmpty());
+  EXPECT_TRUE(copy_->ledger()->Scrub().ok());
+
+  const Path folder = kData / "copy-0";
+  const auto names = disk_.List(folder / kPayloadFolder);
+  for (const std::string& name : *names) {
+    if (name.starts_with(StepId(5).name.Hex()))
+      Flip(folder / kPayloadFolder / name, TextOf(ShardOf(5, 1)));
+  }
+  scrub();
+  EXPECT_EQ(copy_->Plan(list).size(), 1);
+  ASSERT_TRUE(Follow(list).ok());
+  Flip(folder / kLedgerFile, Entries(9)[4]);
+  EXPECT_FALSE(copy_->ledger()->Scrub().ok());
+  EXPECT_THAT(VersionsAfterATakeover(), ElementsAre(4, 5));
+}
+
 TEST_F(StripeCopyTest, ALedgerOfAnotherHistoryStays) {
   BeAFormerHead(Entries(3, 2));
   ASSERT_TRUE(copy_->ledger()->Append(Entries(9)).ok());

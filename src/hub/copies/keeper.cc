@@ -11,6 +11,7 @@ namespace headwater {
 namespace {
 
 constexpr Duration kPoll = std::chrono::milliseconds(100);
+constexpr Duration kScrubLedgerEvery = std::chrono::seconds(2);
 // In a copy's folder. Only the copy of stripe 0 has a ledger to tell its history by.
 constexpr std::string_view kHistoryPrefix = "history-";
 
@@ -82,9 +83,20 @@ class Keeper::Follower {
         HW_TRY(busy);
       }
       if (copy_) HW_TRY(copy_->LeaveRoom());
-      if (!*busy) Rest(stop, kPoll);
+      if (*busy) continue;
+      if (copy_ && !news.chain().empty()) HW_TRY(Scrub());
+      Rest(stop, kPoll);
     }
     return {};
+  }
+
+  // Only while the holder can replace what is dropped.
+  Status Scrub() {
+    const Instant now = Clock::now();
+    if (now >= scrub_at_) scrub_at_ = now + copy_->Scrub();
+    if (copy_->ledger() == nullptr || now < scrub_ledger_at_) return {};
+    scrub_ledger_at_ = now + kScrubLedgerEvery;
+    return copy_->ledger()->Scrub();
   }
 
   Status Open(const proto::Loan::News& news) {
@@ -136,6 +148,8 @@ class Keeper::Follower {
   const StripeId stripe_;
   const std::uint64_t origin_;
   std::unique_ptr<StripeCopy> copy_;  // From the first news on.
+  Instant scrub_at_;
+  Instant scrub_ledger_at_;
   std::atomic<bool> warm_ = false;
   std::atomic<bool> failed_ = false;
   std::jthread thread_;

@@ -20,6 +20,11 @@ class LedgerCopy {
   // Puts it in the place of a store's ledger, if that is a shorter one of the same history. The
   // store must be closed, and keeps its acceptor's record. The copy is of no use afterwards.
   Status MoveInto(const Path& store);
+  // Checks the next chapter on the disk. Fails with kCorrupt if that is damaged.
+  Status Scrub() {
+    if (file_.Scrub().entries.empty()) return {};
+    return Error{ErrorCode::kCorrupt, "its ledger is damaged"};
+  }
 
   [[nodiscard]] std::uint64_t size() const { return ledger_.size(); }
   // Whether it is empty, or has this first entry.

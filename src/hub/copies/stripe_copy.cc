@@ -1,10 +1,12 @@
 #include "hub/copies/stripe_copy.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "base/try.h"
+#include "global/stripe/scrubber.h"
 #include "store/store.h"
 
 namespace headwater {
@@ -100,6 +102,25 @@ Status StripeCopy::LeaveRoom() {
                                            kFreeBesideChain * list_.checkpoint_bytes)};
 }
 
+Duration StripeCopy::Scrub() {
+  if (scrub_from_ == 0) {
+    const auto next = stored_.upper_bound(scrubbed_);
+    scrubbed_ = next == stored_.end() ? Digest() : next->first;
+    if (next == stored_.end()) return Scrubber::kRestBetweenPasses;
+  }
+  const Result<Scrubbed> checked = payloads_.Scrub(scrubbed_, scrub_from_);
+  scrub_from_ = checked.ok() ? checked->next : 0;
+  if (checked.ok())
+    return FromSeconds(static_cast<double>(checked->bytes) / Scrubber::kLeastBytesPerS);
+  if (checked.error().code != ErrorCode::kUnavailable) {
+    spdlog::error("in its copy of stripe {}, {}; check that disk", owner_.stripe,
+                  checked.error().message);
+    payloads_.Remove(scrubbed_);
+    stored_.erase(scrubbed_);
+  }
+  return {};
+}
+
 void StripeCopy::Prune(bool with_history) {
   std::set<Digest> needed = whole_chain_;
   for (const OfferedPayload& each : list_.chain) needed.insert(each.id.name);
@@ -111,6 +132,7 @@ void StripeCopy::Prune(bool with_history) {
         listed != digests_.end() && stored.sealed && stored.sealed->digest != listed->second;
     const bool drop =
         outdated || (!needed.contains(name) && (with_history || listed == digests_.end()));
+    if (drop && name == scrubbed_) scrub_from_ = 0;
     if (drop) payloads_.Remove(name);
     return drop;
   });

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "base/time.h"
 #include "global/stripe/borrowing.h"
 #include "hub/copies/ledger_copy.h"
 #include "store/disk_payloads.h"
@@ -36,6 +37,9 @@ class StripeCopy {
   Status Put(const PayloadId& id, std::uint32_t shard, ByteView bytes);
   // Drops the kept versions if room is short. Fails if the whole copy must go.
   Status LeaveRoom();
+  // Checks the next part of its payloads on the disk, and drops a damaged one, which the next plan
+  // takes again. Returns how long to rest.
+  Duration Scrub();
   // Gives a closed store what it lacks, and deletes nothing there.
   Status MoveInto(const Path& store);
 
@@ -62,6 +66,8 @@ class StripeCopy {
   std::map<Digest, Digest> digests_;  // Of all that is listed, by name.
   // The last chain that it held, and the steps since. These stay while the next checkpoint comes.
   std::set<Digest> whole_chain_;
+  Digest scrubbed_;  // The payload that was last checked, and where to go on in it.
+  std::uint64_t scrub_from_ = 0;
 };
 
 }  // namespace headwater
