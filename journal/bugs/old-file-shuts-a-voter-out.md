@@ -17,4 +17,12 @@ Our first count included voters beyond those regions, and the property test fail
 
 **What failed.** An independent test found that `backup` and `export` waited for ever at such a hub, which hears of no closing. They now fail, and name the file (`test_a_backup_at_a_hub_that_lacks_a_region_fails_and_says_why`).
 
-**What is left.** Such a voter can still be elected, and the regions that it lacks then have no leader. `StaleFiles.KnownBugAHubThatLacksAVoterLeavesTheLeadToOthers` is expected to fail. Left to try: let it hand the lead over.
+## If that hub is elected
+
+An independent test restarted the leader, and the hub with the old file won. None of the newer region's tokens were applied in 110 versions.
+
+Such a hub now lets the other voters campaign first. That isn't enough, since it has done its waiting when the others return from a restart. So if it leads, it hands over after 10 s
+to a voter with a longer file, by the rule for a leader that reaches fewer regions. That rule would have handed the lead back whenever the newer region was dead, so it now passes over hubs with shorter files.
+Only the timing of elections changes, which the models leave open.
+
+**Tests.** `StaleFiles.AHubThatLacksAVoterLeavesTheLeadToOthers` and `test_a_leader_whose_file_lacks_a_region_gives_way`.

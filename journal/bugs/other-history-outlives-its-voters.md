@@ -9,4 +9,7 @@
 **What failed.** We also let it exit after 10 s with no leader, if most regions and one of its voters were strangers. An independent test then made a voter of the true history exit, and advise moving its disk away.
 Three of five regions had briefly run on old snapshots, and the other true voter was down. Both sides can hear the same, so we undid that rule: a hub that runs on is the lesser harm.
 
+**Considered since.** To exit only if the strangers have a leader fails too, if the old snapshots are a majority of the old voters. To count removed voters as strangers would stop a true hub that has yet to learn of a change.
+Neither was built. `init --again` avoids the case, since the hub then refuses its disk at the start.
+
 **Test.** `OtherHistories.KnownBugAHubStopsThoughItsOwnVotersWereReplaced` is expected to fail.

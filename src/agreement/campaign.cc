@@ -5,6 +5,16 @@
 #include "agreement/timing.h"
 
 namespace headwater::paxos {
+namespace {
+
+// Whether its cluster file is older than a region that votes or has worked.
+bool LacksRegion(const Acceptor& acceptor) {
+  const auto& standings = acceptor.ledger().tip().standings;
+  return standings.lower_bound(acceptor.regions()) != standings.end() ||
+         std::ranges::max(acceptor.quorum().replicas()) >= acceptor.regions();
+}
+
+}  // namespace
 
 Campaign::Campaign(Acceptor& acceptor, const Follower& follower)
     : acceptor_(acceptor), follower_(follower) {}
@@ -39,8 +49,9 @@ bool Campaign::Due(Instant now) {
     return false;
   }
   if (!due_since_) due_since_ = now;
-  // One that lacks the newest version lets every other replica have its turn first.
-  return id_ != 0 || now >= *due_since_ + (quorum.size() - 1) * kTurn || acceptor_.Backs(nullptr);
+  // One that lacks the newest version or a region lets every other replica have its turn first.
+  return id_ != 0 || now >= *due_since_ + (quorum.size() - 1) * kTurn ||
+         (acceptor_.Backs(nullptr) && !LacksRegion(acceptor_));
 }
 
 void Campaign::Stop() {

@@ -1,6 +1,7 @@
 """`headwater promote` and `demote`, with real processes on loopback."""
 
 import shutil
+import time
 
 from command import BIN, REGIONS, eventually, objects, output, refusal
 from hubs import Hubs, SharingHubs
@@ -115,3 +116,24 @@ def test_a_backup_at_a_hub_that_lacks_a_region_fails_and_says_why(tmp_path):
         hubs.advance("west")
         words = tmp_path / "backups", "--region=west", "--timeout-s=5"
         eventually(lambda: "lacks a region" in refusal("backup", hubs.folder, *words))
+
+
+def test_a_leader_whose_file_lacks_a_region_gives_way(tmp_path):
+    with Hubs(tmp_path, "beat = 0.3") as hubs:
+        hubs.begin("north")
+        hubs.kill("west")
+        output("add-region", hubs.folder, "--region=south", "--budget-mbit-s=500")
+        hubs.give("south", "north", "east")
+        hubs.serve("south")
+        hubs.advance("south")
+        hubs.serve("west")
+        hubs.advance("west")
+        # A voter that has just started waits for a leader, and west has done its waiting.
+        while hubs.status("west").get("leader") != "west":
+            hubs.kill("north", "east")
+            eventually(lambda: not hubs.status("west").get("leader"))
+            time.sleep(2)
+            hubs.serve_all("north", "east")
+            eventually(lambda: hubs.status("west").get("leader"))
+        eventually(lambda: hubs.status("north").get("leader") in ("north", "east"))
+        hubs.advance("south")

@@ -46,23 +46,5 @@ TEST(OtherHistories, KnownBugAHubStopsThoughItsOwnVotersWereReplaced) {
   }
 }
 
-TEST(StaleFiles, KnownBugAHubThatLacksAVoterLeavesTheLeadToOthers) {
-  ScriptedCluster cluster(4, 3);
-  cluster.Boot();
-  cluster.Propose(0, 1);
-  cluster.Run(1);
-  cluster.Toggle(3, 0);
-  cluster.Run(5);
-  ScriptedCluster::Hub& stale = cluster.hub(1);
-  stale.disk.trust = DiskTrust::kCurrent;
-  stale.agreement = std::make_unique<Agreement>(AgreementConfig{1, 3, {0, 1, 2}, 99}, stale.disk,
-                                                stale, stale, cluster.now());
-  cluster.Run(5);
-  ASSERT_TRUE(cluster[3].leader());
-  cluster.Start(0, DiskTrust::kCurrent);
-  cluster.Run(20);
-  KnownBug([&] { EXPECT_TRUE(cluster[3].leader()); });
-}
-
 }  // namespace
 }  // namespace headwater

@@ -3,6 +3,7 @@
 #include "base/convert.h"
 #include "config/voter_change.h"
 #include "global/leader/voter_changer.h"
+#include "global/scripted_cluster.h"
 
 namespace headwater {
 namespace {
@@ -166,6 +167,24 @@ TEST_F(VoterChangerTest, AVoterThatTheFileLacksCountsAsDead) {
     roster.Take(region, reports_[region], now_);
   }
   EXPECT_TRUE(roster.MajorityHas(std::mem_fn(&proto::Report::current)));
+}
+
+TEST(StaleFiles, AHubThatLacksAVoterLeavesTheLeadToOthers) {
+  ScriptedCluster cluster(4, 3);
+  cluster.Boot();
+  cluster.Propose(0, 1);
+  cluster.Run(1);
+  cluster.Toggle(3, 0);
+  cluster.Run(5);
+  ScriptedCluster::Hub& stale = cluster.hub(1);
+  stale.disk.trust = DiskTrust::kCurrent;
+  stale.agreement = std::make_unique<Agreement>(AgreementConfig{1, 3, {0, 1, 2}, 99}, stale.disk,
+                                                stale, stale, cluster.now());
+  cluster.Run(5);
+  ASSERT_TRUE(cluster[3].leader());
+  cluster.Start(0, DiskTrust::kCurrent);
+  cluster.Run(20);
+  EXPECT_TRUE(cluster[3].leader());
 }
 
 }  // namespace

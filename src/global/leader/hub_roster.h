@@ -1,6 +1,7 @@
 // What the leader knows of each hub, from its reports.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <map>
@@ -28,6 +29,12 @@ class HubRoster {
   void SetTime(Instant now);
 
   [[nodiscard]] std::uint32_t size() const { return static_cast<std::uint32_t>(members_.size()); }
+  // How many regions that hub's cluster file has.
+  [[nodiscard]] std::uint32_t known_to(RegionId region) const;
+  // Whether the leader's own file lacks one that votes or may have had work.
+  [[nodiscard]] bool lacks_region() const {
+    return granted_ > size() || std::ranges::max(replicas_) >= size();
+  }
   // Whether every hub that runs has had the time to report to this leader.
   [[nodiscard]] bool settled() const;
   // Heard lately. All live hubs know of each other. So a new region waits until every other hub
@@ -73,8 +80,6 @@ class HubRoster {
 
   [[nodiscard]] bool heard(RegionId region) const;
   [[nodiscard]] bool removed(RegionId region) const { return config_.regions[region].removed; }
-  // How many regions its cluster file has.
-  [[nodiscard]] std::uint32_t known_to(RegionId region) const;
   [[nodiscard]] std::uint32_t RegionsToKnow() const;
   void CompareDigests(RegionId region, const Attestation& applied);
 

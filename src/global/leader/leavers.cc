@@ -26,6 +26,9 @@ void Leavers::MindRoutes(RegionId self, Instant now) {
 }
 
 bool Leavers::ReachesMore(RegionId region, RegionId self) const {
+  // A hub has no route to a region that its cluster file lacks, and can't say so.
+  if (roster_.known_to(region) < roster_.size()) return false;
+  if (roster_.lacks_region() && roster_.known_to(region) > roster_.size()) return true;
   const auto own = roster_.facts(self).no_route;
   const auto theirs = roster_.facts(region).no_route;
   return theirs != own && (theirs & own) == theirs;
