@@ -1,4 +1,5 @@
-/* Any heads are asked to stop at any time, while the voters change once. Each has a spare.
+/* Any heads are asked to stop at any time, while the voters change once. Each has a spare, but
+ * for those in ALONE, which go for good.
  *
  * Safety is takeover.pml's matter. This asserts that every spare comes to vote, unless its head had
  * to go in a bare majority. The leader sees each hub as it is, and the simulator has the delays.
@@ -12,6 +13,9 @@
 #endif
 #ifndef DEAD
 #define DEAD 0
+#endif
+#ifndef ALONE
+#define ALONE 0
 #endif
 
 #define SIZE(m) (((m) & 1) + ((m) >> 1 & 1) + ((m) >> 2 & 1) + ((m) >> 3 & 1) + ((m) >> 4 & 1))
@@ -34,6 +38,13 @@ bool in_vain;
 #define MAY_MOVE(i) ((!(i & voters) || !(recovering & voters)) && !open)
 #endif
 
+#ifdef LEAVE_IN_A_TURN
+#define MAY_GO(i) true
+#else
+/* Rule: a voter without a spare stays while another's spare needs it. */
+#define MAY_GO(i) (!(recovering & voters) || SIZE(voting & voters & ~i) >= MAJORITY(voters))
+#endif
+
 #ifdef COUNT_ON_MOVERS
 #define READY ((voting | recovering) & NEW)
 #else
@@ -49,8 +60,9 @@ init {
        i = 1 << i;
        if
        :: i & voting & ~asked -> asked = asked | i; waiting = waiting | i
-       :: (i & waiting) && MAY_MOVE(i) ->
-          in_vain = in_vain || SIZE(voters & ~DEAD) == MAJORITY(voters);
+       :: (i & waiting & ALONE) && MAY_GO(i) -> waiting = waiting & ~i; voting = voting & ~i
+       :: (i & waiting & ~ALONE) && MAY_MOVE(i) ->
+          in_vain = in_vain || SIZE(voters & (voting | recovering)) == MAJORITY(voters);
           waiting = waiting & ~i; voting = voting & ~i; recovering = recovering | i
        :: (i & recovering) && SIZE(voting & voters) >= MAJORITY(voters) ->
           recovering = recovering & ~i; voting = voting | i

@@ -37,6 +37,13 @@ Every wait ends. A voter that has been silent for 10 s isn't waited for, nor a s
 Our own trials found two older bugs. A head without a vote waited a minute for a spare that had no leader, and exited with 1 (`test_a_head_without_a_vote_waits_for_no_spare_once_the_majority_is_gone`).
 And `promote` gave up if its first hub was stopping. It now asks again until its timeout, which has no test.
 
+A later independent test found two more orders of stops.
+
+- One of three voters had no spare, and was stopped together with another's head. It went at once, and that head's spare then had too few voters to recover from. Such a voter now counts for a turn, and stays until the turn is over,
+  if a majority will remain. It waits only 30 s for a silent spare, since its own stop would fail after 60. `LEAVE_IN_A_TURN` in `spec/moves.pml` shows the bug, as does `test_a_voter_without_a_spare_stays_for_a_handover_that_needs_it`.
+- The voters stopped just after a spare had its grant. The old head waited a minute for it to be stocked, and exited with 1. A head that has handed over no longer hears the other regions, so its heir now tells it when it lacks a majority.
+  The head then ends as if no spare had come (`test_a_head_that_has_handed_over_ends_well_if_the_majority_then_goes`).
+
 **Cost.** A stop takes a round trip longer. Stopping a whole run machine by machine, with each head before its spare, took 25 s longer.
 
 **What is left.** Heads that crash can't queue, and no fix is possible for them. Let the heads of a and b be gone, and their spares hear c. Either the heads are dead, or they choose versions behind a cut, as P7 demands.

@@ -176,6 +176,18 @@ def test_spares_go_on_with_no_refused_work_when_all_heads_are_asked_to_stop_at_o
     assert {fate["verdict"] for fate in cluster.events("oslo", "fate")} == {"applied"}
 
 
+def test_a_voter_without_a_spare_stays_for_a_handover_that_needs_it(make):
+    cluster = make(1, 1)
+    cluster.train()
+    eventually(lambda: cluster.status().get("spares_up"))
+    cluster.processes["north"].terminate()
+    cluster.logs(0, "stopping")
+    cluster.stop("east")
+    assert cluster.processes["north"].wait(120) == 0
+    cluster.advances()
+    assert cluster.status()["machine"] == 1
+
+
 def test_a_head_that_waits_for_its_turn_gets_its_work_judged_before_the_majority_stops(make):
     cluster = make(1, 1)
     cluster.train()

@@ -134,6 +134,19 @@ def test_a_head_without_a_vote_waits_for_no_spare_once_the_majority_is_gone(tmp_
         assert "no spare has taken over" in hubs.log("west")
 
 
+def test_a_head_that_has_handed_over_ends_well_if_the_majority_then_goes(tmp_path):
+    with Hubs(tmp_path, "beat = 0.5", spares=1, non_voters=["west"]) as hubs:
+        hubs.begin("west")
+        hubs.serve("west", 1)
+        hubs.logs("west@1", "is warm")
+        hubs.processes["west"].terminate()
+        hubs.logs("west@1", "holding stripe 0")
+        # A stopping leader still gives the spare its grant.
+        for region in "north", "east":
+            hubs.processes[region].terminate()
+        assert hubs.processes["west"].wait(120) == 0, hubs.log("west")
+
+
 def test_a_machine_with_a_new_disk_is_ready_only_once_that_has_the_run(tmp_path):
     with SufferingHub(tmp_path, stripes=2, spares=0) as hub:
         probe = f"127.0.0.1:{reserve_ports(1)[0]}"

@@ -27,7 +27,7 @@ bool VoteMover::Review(bool change_is_open, Instant now) {
   // It lasts, so that a head that asks a moment later stops together with the others.
   in_vain_ = in_vain_ && census.one_waits;
   if (census.one_waits && !moving_ && !in_vain_ && !change_is_open) {
-    if (census.next && census.votes > voters.majority()) {
+    if (census.next && census.votes + (majority_stays ? census.leavers : 0) > voters.majority()) {
       moving_ = census.next;
       moved_at_ = now;
     } else {
@@ -35,7 +35,8 @@ bool VoteMover::Review(bool change_is_open, Instant now) {
                  (census.one_leaves && !majority_stays && roster_.settled());
     }
   }
-  needs_leavers_ = !majority_stays && (in_vain_ ? census.one_waits_at_work : census.one_waits);
+  needs_leavers_ = (!majority_stays && (in_vain_ ? census.one_waits_at_work : census.one_waits)) ||
+                   SpareNeedsLeavers(now);
   for (RegionId region = 0; region < roster_.size(); ++region) {
     free_[region] =
         in_vain_ || (!voters.has(region) && roster_.report(region).moves() && !change_is_open);
@@ -57,7 +58,10 @@ VoteMover::Census VoteMover::Count(Instant now) const {
     const bool restarts = heard && (report.returns() || report.stripe_cut_off());
     census.staying += votes || waits || restarts ? 1 : 0;
     census.one_may_return |= heard && !votes && !report.disk_failing();
-    census.one_leaves |= heard && report.leaving() && !waits && !restarts;
+    const bool leaves = report.leaving() && !waits && !restarts;
+    census.one_leaves |= heard && leaves;
+    census.leavers +=
+        leaves && roster_.live(region) && report.voting() && !report.disk_failing() ? 1 : 0;
     census.one_waits |= waits;
     census.one_waits_at_work |= waits && !report.leaving();
   }
@@ -74,6 +78,16 @@ void VoteMover::Describe(RegionId to, proto::Agenda& agenda) const {
 bool VoteMover::Votes(RegionId region) const {
   const proto::Report& report = roster_.report(region);
   return roster_.live(region) && report.voting() && !report.leaving() && !report.disk_failing();
+}
+
+// A stop gives up after a minute without progress, so none is kept that long for a silent spare.
+bool VoteMover::SpareNeedsLeavers(Instant now) const {
+  if (!moving_ || roster_.silence(*moving_, now) >= kTimeToTakeOver / 2) return false;
+  const proto::Report& report = roster_.report(*moving_);
+  const Census others = Count(now);
+  const std::uint32_t majority = config_.voters().majority();
+  return (report.moves() || !report.leaving()) && others.votes < majority &&
+         others.votes + others.leavers >= majority && others.staying + 1 >= majority;
 }
 
 // Until the spare has its grant, a head that returns in a bare majority takes the stripe back.

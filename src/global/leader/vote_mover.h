@@ -26,7 +26,8 @@ class VoteMover {
   void Inherit(const proto::Agenda& former);
   // Returns whether the agendas have changed.
   bool Review(bool change_is_open, Instant now);
-  // It may also take back `may_go`, while heads that wait have work to be judged.
+  // It may also take back `may_go`, while heads that wait have work to be judged, or a spare
+  // needs every vote.
   void Describe(RegionId to, proto::Agenda& agenda) const;
 
  private:
@@ -34,6 +35,7 @@ class VoteMover {
   struct Census {
     std::optional<RegionId> next;
     std::uint32_t votes = 0;
+    std::uint32_t leavers = 0;  // They could be kept, and would vote meanwhile.
     std::uint32_t staying = 0;  // Until their turns. One that restarts for a worker does.
     bool one_may_return = false;
     bool one_leaves = false;  // Without asking for a turn.
@@ -43,6 +45,7 @@ class VoteMover {
 
   [[nodiscard]] Census Count(Instant now) const;
   [[nodiscard]] bool Votes(RegionId region) const;
+  [[nodiscard]] bool SpareNeedsLeavers(Instant now) const;
   [[nodiscard]] bool TurnIsOver(RegionId region, Instant now) const;
 
   const ClusterConfig& config_;

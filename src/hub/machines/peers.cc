@@ -88,6 +88,7 @@ Frame FrameOf(const Stance& stance, std::uint64_t start, const proto::MachineFil
   frame.mutable_stance()->set_takes_over(stance.takes_over);
   frame.mutable_stance()->set_stocked(stance.stocked);
   frame.mutable_stance()->set_cannot_store(stance.cannot_store);
+  frame.mutable_stance()->set_lacks_majority(stance.lacks_majority);
   if (stance.shown) {
     frame.mutable_stance()->mutable_shown()->set_entries(stance.shown->entries);
     frame.mutable_stance()->mutable_shown()->set_version(stance.shown->version);
@@ -117,7 +118,8 @@ Stance StanceIn(const Frame::Stance& told) {
       .listens = told.listens(),
       .takes_over = told.takes_over(),
       .stocked = told.stocked(),
-      .cannot_store = told.cannot_store()};
+      .cannot_store = told.cannot_store(),
+      .lacks_majority = told.lacks_majority()};
   if (told.has_vacates()) stance.vacates = told.vacates();
   if (told.has_shown()) stance.shown = Shown{told.shown().entries(), told.shown().version()};
   if (told.has_scouted()) stance.scouted = told.scouted();

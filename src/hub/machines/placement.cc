@@ -244,7 +244,8 @@ Stance Placement::stance() const {
           .listens = !settled_,
           .takes_over = TakesOver(),
           .stocked = stocked_,
-          .cannot_store = cannot_store_};
+          .cannot_store = cannot_store_,
+          .lacks_majority = claim_ && replicas_.too_few};
 }
 
 std::optional<StripeId> Placement::StripeToScout() const {
@@ -313,7 +314,8 @@ Lending Placement::LendingToHeir(bool loan_open) const {
   const bool may_get_grant = stripe != 0 ? vacated_.value().incarnation != 0 : heir.takes_over;
   const bool can_work =
       (may_get_grant && !replicas_.too_few) || heir.claim.value().incarnation != 0;
-  return can_work && std::ranges::all_of(holders(), &std::optional<MachineId>::has_value)
+  return can_work && !heir.lacks_majority &&
+                 std::ranges::all_of(holders(), &std::optional<MachineId>::has_value)
              ? Lending::kOwed
              : Lending::kPossible;
 }

@@ -35,8 +35,9 @@ struct Stance {
   std::optional<StripeId> vacates;  // It is stopping, and a spare may take this stripe at once.
   bool listens = false;             // It has just started, and doesn't act on its claim yet.
   bool takes_over = false;          // A new head that can recover without the one it replaces.
-  bool stocked = false;       // It serves in a hub that has its grant, and is stocked as in Head.
-  bool cannot_store = false;  // A new holder whose disk keeps refusing writes.
+  bool stocked = false;         // It serves in a hub that has its grant, and is stocked as in Head.
+  bool cannot_store = false;    // A new holder whose disk keeps refusing writes.
+  bool lacks_majority = false;  // A holder that reaches too few voters.
 
   friend bool operator==(const Stance&, const Stance&) = default;
 };
