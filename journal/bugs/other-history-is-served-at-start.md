@@ -28,6 +28,17 @@ Without a new id, the new start waits until that hub has answered with an empty 
 Each machine now notes its history in `DIR/formatted` once its hub has had a leader. A disk of another history shows nothing until a leader accepts it. That costs one small file, and does nothing where neither the package nor `format` has made that folder, as in the chart. Hubs first made it themselves, which a test of the chart caught.
 We didn't make `format --again` demand a new id. That would break the steps of 0.3.0, and a restored machine has the old file anyway.
 
+**A third fix, for the chart.** A pod has only its volume, so it keeps no note. A machine without a note now gives new sites no version from a disk that may be old,
+until it hears a leader, or a site returns whose version is on that disk. Readers were refused already, unless they pass `--allow-old`. The case `volume` of the test below shows it.
+
+| Option | Outcome |
+|---|---|
+| A second volume for the note | Not built. It ties a pod to two volumes' zones, and a restore of a namespace brings both back |
+| The chart draws the run's id | Not built. A reinstall over kept volumes would refuse sound disks |
+| The same rule for machines with a note | It would close the last case too. But a region that loses power during a cut would then stand still, which is far more likely than a whole machine from an earlier start |
+
+The cost is that wait, in a pod that is evicted during a cut if none of its sites has lasted. A site that has a checkpoint of the earlier start still passes for a witness.
+
 **What no fix can reach.** Take a cut-off machine whose files are all from the earlier start, as after a snapshot, or a spare that was the head then and has been down since. In one case the run goes on behind the cut, and in the other it was started over. The hub has the same files and hears the same silence in both,
 and in the first it must keep its region training.
 `test_a_cut_off_hub_refuses_a_disk_of_an_earlier_start_with_the_same_file` passes for a disk, and is expected to fail for a whole machine.

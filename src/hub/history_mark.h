@@ -7,15 +7,16 @@
 
 #include <fstream>
 
+#include "global/head/serving.h"
 #include "store/file_system.h"
 
 namespace headwater {
 
-// The low half of Ledger::origin, or zero.
+// The low half of Ledger::origin.
 inline std::uint64_t ReadHistoryMark(const Path& file) {
   std::uint64_t origin = 0;
   std::ifstream(file) >> std::hex >> origin;
-  return origin;
+  return origin == 0 ? Serving::kUnnoted : origin;
 }
 
 // DIR may be read-only but for the file's folder, which the package or `format` makes. A machine

@@ -78,7 +78,7 @@ def test_no_disk_is_served_once_the_run_has_been_started_over(tmp_path):
         hubs.begin("east")
 
 
-@pytest.mark.parametrize("restored", ["disk", "machine"])
+@pytest.mark.parametrize("restored", ["disk", "volume", "machine"])
 def test_a_cut_off_hub_refuses_a_disk_of_an_earlier_start_with_the_same_file(tmp_path, restored):
     with Hubs(tmp_path, SETTINGS, regions=["north", "east"], non_voters=["east"]) as hubs:
         mark = hubs.home("east") / "formatted" / "east@history"
@@ -98,8 +98,20 @@ def test_a_cut_off_hub_refuses_a_disk_of_an_earlier_start_with_the_same_file(tmp
         old.rename(disk)
         if restored == "machine":
             mark.write_text(first)
+        if restored == "volume":  # A pod has nothing else that lasts.
+            shutil.rmtree(mark.parent)
         hub = hubs.serve("east")
         hubs.site("late", "east")
+        if restored == "volume":
+            said = "nothing but its disk"
+            eventually(
+                lambda: (
+                    said in hubs.status("east").get("waiting_for", "")
+                    or hubs.events("late", "model")
+                )
+            )
+            assert not hubs.events("late", "model")
+            return
         if restored == "disk":
             words = tmp_path / "model.safetensors", "--region=east", "--allow-old", "--timeout-s=6"
             eventually(lambda: "another history" in hubs.status("east").get("waiting_for", ""))

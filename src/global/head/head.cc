@@ -510,6 +510,10 @@ std::string Head::waiting_for() const {
            "was started over. So it shows nothing until it hears a leader";
   }
   if (std::string reason = agreement_.waiting_for(); !reason.empty()) {
+    if (serving_.lacks_witness()) {
+      reason +=
+          ". New sites wait too, as nothing but its disk says which start of the run it is of";
+    }
     if (agreement_.leader() || !agreement_.may_be_vouched_for()) return reason;
     return fmt::format(
         "{}. If you are sure that its disk is no backup or snapshot{}, run `headwater vouch DIR "

@@ -68,7 +68,7 @@ bool Serving::leaderless() const { return context_.now() >= led_at_ + kLeaderWai
 
 bool Serving::of_other_history() const {
   const std::uint64_t origin = context_.ledger.origin().low;
-  return origin != 0 && last_origin_ != 0 && origin != last_origin_;
+  return origin != 0 && last_origin_ != 0 && last_origin_ != kUnnoted && origin != last_origin_;
 }
 
 // A disk may be current, and yet be from before the run was started over.
@@ -90,6 +90,9 @@ std::optional<Version> Serving::OfferToRegion(const SiteClaims& claims) {
   if (!lockstep_.level() || !tenancy_.may_show()) return std::nullopt;
   if (served_) return serves_applied() ? served_ : std::nullopt;
   if (!on_disk()) return std::nullopt;
+  // The disk may be from before the run was started over. A site that has seen it says otherwise.
+  lacks_witness_ = last_origin_ == kUnnoted && !shown_ && !claims.any_is_ours();
+  if (lacks_witness_) return std::nullopt;
   const Version& version = lockstep_.applied().value();
   if (!claims.AllWithin(version.number) || version.number < offered_ ||
       (shown_ && version.number < shown_->number)) {

@@ -15,6 +15,9 @@ namespace headwater {
 
 class Serving {
  public:
+  // As `last_origin`, of a machine that has no note of what it served.
+  static constexpr std::uint64_t kUnnoted = UINT64_MAX;
+
   // `shown` is the newest version that the disk says an earlier process showed.
   // `last_origin` names the history that the machine last served, on any disk, or is zero.
   Serving(const HeadContext& context, Agreement& agreement, Journal& journal,
@@ -63,6 +66,8 @@ class Serving {
   [[nodiscard]] bool leaderless() const;
   // Whether only a leader can show that its disk is of this run.
   [[nodiscard]] bool of_other_history() const;
+  // Whether new sites wait, since nothing but a disk that may be old names the history.
+  [[nodiscard]] bool lacks_witness() const { return lacks_witness_ && !agreement_.leader(); }
 
  private:
   [[nodiscard]] bool belongs() const;
@@ -74,6 +79,7 @@ class Serving {
   const Tenancy& tenancy_;
 
   std::uint64_t last_origin_;  // Until it hears a leader.
+  bool lacks_witness_ = false;
   std::optional<Version> shown_;
   std::optional<VersionNumber> must_reach_;  // The most that any process here may have shown.
   std::optional<Version> served_;
