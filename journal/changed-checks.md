@@ -474,3 +474,10 @@ Of 93 such closings in `history_test` and the simulator, 85 were within 0.0005 o
 | Copies of a stream with unrelated names | An expected failure, which required one numbering | The second copy must be refused. With a named set, that is still expected to fail |
 | A float64 buffer beyond fp32 | An expected failure, which required only another error | The largest values must train and be exported. 1e300 is expected to fail |
 | A bar on an open file | An expected failure, which waited for the pass to be done while the file was open | The endless file must end, the next must be trained, and the pass must be done, for both kinds of bar |
+
+## Commands that ask any hub
+
+| Check | Change | Why it is as strict |
+|---|---|---|
+| `test_status_does_not_count_a_voter_that_is_cut_off` | It became a part of `test_a_hub_that_missed_a_change_of_voters_does_not_name_them` | That cuts the same links, and also wants the warning of a bare majority |
+| `test_members_until_a_time_includes_the_run_that_was_backed_up` | It was expected to fail, and asked for the old tokens from a backup of 0.3.0, which has no time. Two tests replace it | A new backup must give the same table as with no `--until`. The old backup must give a refusal, and never zero |

@@ -1,6 +1,7 @@
 #include "cli/statement.h"
 
 #include "base/try.h"
+#include "net/identity.h"
 
 namespace headwater {
 namespace {
@@ -66,7 +67,12 @@ Status Statement::ReadOn(HubChannel& hub, std::uint64_t last) {
 void Statement::Take(const proto::Manifest& manifest) {
   const bool counts =
       std::cmp_greater_equal(manifest.time_s(), since_) && std::cmp_less(manifest.time_s(), until_);
-  if (manifest.has_legacy() && since_ == 0 && counts) legacy_ = manifest.legacy();
+  time_s_ = std::max(time_s_, manifest.time_s());
+  if (manifest.has_legacy() && since_ == 0) {
+    legacy_ = manifest.legacy();
+    // Backups of release 0.3 don't say when their version was made.
+    legacy_ends_s_ = legacy_.time_s() == 0 ? manifest.time_s() : legacy_.time_s();
+  }
   for (const proto::Judgement& judgement : manifest.judgements()) {
     OfRegion& region = regions_[judgement.delta().region()];
     const std::vector<TallyReader::Row> rows = region.reader.Read(judgement);
@@ -81,6 +87,14 @@ void Statement::Take(const proto::Manifest& manifest) {
     if (counts && grant.incarnation() > 1 && grant.nonce() != 0)
       ++regions_[grant.region()].hub_restarts;
   }
+}
+
+Status Statement::CheckPeriod() const {
+  if (legacy_.accounts().empty() || std::cmp_less(legacy_ends_s_, until_)) return {};
+  return Error{ErrorCode::kInvalid,
+               fmt::format("--until must be later than {}, since the run's backup has only totals "
+                           "up to then. For an earlier time, ask the run that was backed up",
+                           DateOf(WallTime(std::chrono::seconds(legacy_ends_s_))))};
 }
 
 std::string Statement::QuarantineLines(const ClusterConfig& config) const {
@@ -132,6 +146,7 @@ std::vector<Json> Statement::Lines(const ClusterConfig& config) const {
 }
 
 void Statement::Bequeath(const ClusterConfig& config, proto::Legacy& legacy) const {
+  legacy.set_time_s(time_s_);
   for (const Json& line : Lines(config)) {
     proto::Legacy::Account& account = *legacy.add_accounts();
     account.set_region(line.at("region").get<std::string>());

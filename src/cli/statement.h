@@ -22,6 +22,8 @@ class Statement {
   Status ReadOn(HubChannel& hub, std::uint64_t last = UINT64_MAX);
   [[nodiscard]] std::uint64_t entries() const { return entries_; }
 
+  // Fails if the period ends within a run that this one goes on from.
+  [[nodiscard]] Status CheckPeriod() const;
   // As they are now, whatever the period.
   [[nodiscard]] std::string QuarantineLines(const ClusterConfig& config) const;
   // What no ledger can know.
@@ -47,7 +49,9 @@ class Statement {
   std::map<RegionId, OfRegion> regions_;
   Quarantines quarantines_;
   proto::Legacy legacy_;
+  std::uint64_t legacy_ends_s_ = 0;
   std::uint64_t entries_ = 0;
+  std::uint64_t time_s_ = 0;  // The latest of theirs.
 };
 
 }  // namespace headwater

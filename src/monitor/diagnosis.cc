@@ -297,6 +297,13 @@ void NoteLostVoters(const Picture& picture, Diagnosis& found) {
   for (const Region& region : picture.regions()) {
     const bool dead = !region.has_hub() && region.out_of_reach_s() >= kLongDeadS;
     if (!region.replica() || !(region.removed() || dead)) continue;
+    if (!found.leader && region.removed()) {
+      found.notes.push_back(
+          {region.name(),
+           "the cluster file removes it. Unless it was demoted, take `removed` out "
+           "of its table in every hub's file, and start all hubs again"});
+    }
+    if (!found.leader) continue;
     found.notes.push_back(
         {region.name(),
          fmt::format("it has a vote, but {}. To replace it, `headwater promote` another region, "
@@ -332,7 +339,7 @@ Diagnosis Diagnose(const Picture& picture) {
   if (const std::string mismatch = HubProtocolMismatch(picture); !mismatch.empty()) {
     found.notes.push_back({"", mismatch + "; finish the upgrade"});
   }
-  if (found.leader) NoteLostVoters(picture, found);
+  NoteLostVoters(picture, found);
   if (!NamesWhere(picture, HasFullDisk).empty()) {
     found.notes.push_back(
         {"",

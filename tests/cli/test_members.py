@@ -3,6 +3,7 @@
 import time
 from collections import Counter
 
+from backups import STORED, ShapedRun, back_up
 from command import REGIONS, eventually, objects, output, refusal
 from hubs import Hubs, SharingHubs
 from known_bug import known_bug
@@ -95,3 +96,30 @@ def test_a_removal_is_no_restart(tmp_path):
             )
         )
         assert "restarted" not in output("members", hubs.folder)
+
+
+def until(seconds):
+    return "--until", time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(seconds))
+
+
+def test_a_run_from_a_backup_knows_the_old_runs_sites(tmp_path):
+    began = time.time()
+    with Hubs(tmp_path / "old", "beat = 0.2", regions=["north"]) as old:
+        old.begin("north")
+        back_up(old.folder, tmp_path / "backups")
+    between = int(time.time()) + 1
+    eventually(lambda: time.time() > between)
+    with ShapedRun(tmp_path / "new", "", "--from-backup", tmp_path / "backups") as run:
+        run.export(options=["--timeout-s=60"])
+        assert "oslo" in output("members", run.folder)
+        assert output("members", run.folder, *until(between)) == output("members", run.folder)
+        assert "has only totals" in refusal("members", run.folder, *until(began))
+        output("quarantine", run.folder, "--region=north", "--site=oslo", "--timeout-s=60")
+
+
+def test_a_backup_without_a_time_is_not_left_out_of_a_period(tmp_path):
+    before_the_new_run = until(time.time() - 60)
+    with ShapedRun(tmp_path / "run", "", "--from-backup", STORED) as run:
+        run.export(options=["--timeout-s=60"])
+        assert "oslo" in output("members", run.folder, *until(time.time() + 60))
+        assert "has only totals" in refusal("members", run.folder, *before_the_new_run)

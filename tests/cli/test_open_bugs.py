@@ -1,13 +1,13 @@
 """The known issues of the operator's commands. A test moves to its subject's file with its fix."""
 
 import shutil
-import time
 from pathlib import Path
 
 import numpy as np
-from backups import STORED, ShapedRun, back_up
-from command import output
+from backups import back_up
+from command import REGIONS, call, eventually, output
 from headwater import ArraySite
+from hubs import SharingHubs
 from known_bug import known_bug
 from local_run import LocalRun
 from safetensors.numpy import save_file
@@ -27,11 +27,16 @@ def test_a_backup_from_a_hubs_own_folder_has_the_models_files(tmp_path):
         assert b"of the tokenizer" in record
 
 
-def test_members_until_a_time_includes_the_run_that_was_backed_up(tmp_path):
-    before_the_new_run = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() - 60))
-    with ShapedRun(tmp_path / "run", "", "--from-backup", STORED) as run:
-        run.export(options=["--timeout-s=60"])
-        assert "oslo" in output("members", run.folder)
-        said = output("members", run.folder, "--until", before_the_new_run)
-        with known_bug("the earlier run's work has the time of version 0"):
-            assert "oslo" in said
+def test_a_stopped_run_keeps_a_promoted_voter(tmp_path):
+    regions = [*REGIONS, "south"]
+    with SharingHubs(tmp_path, "beat = 0.2", regions=regions, non_voters=["south"]) as hubs:
+        hubs.begin("north")
+        output("promote", hubs.folder, "--region=south", "--timeout-s=60")
+        hubs.advance("north")
+        hubs.kill(*hubs.processes)
+        done = call("remove-region", hubs.folder, "--region=south")
+        assert "no hub answers" in done.stderr
+        hubs.serve("north")
+        eventually(lambda: "the cluster file removes it" in call("status", hubs.folder).stdout)
+        with known_bug("only the hubs know of a promotion"):
+            assert done.returncode == 1

@@ -188,7 +188,14 @@ Status CheckHasNoVote(const ClusterFolder& cluster, RegionId id) {
     return Error{voters.error().code, fmt::format("can't tell whether region {:?} votes: {}",
                                                   region.name, voters.error().message)};
   }
-  if (!voters->has(id)) return {};
+  if (!voters->has(id)) {
+    if (known) return {};
+    fmt::print(
+        stderr,
+        "warning: no hub answers. If {} was promoted, demote it before any hub gets this file\n",
+        region.name);
+    return {};
+  }
   return Error{
       ErrorCode::kRefused,
       fmt::format("region {:?} votes{}; run `headwater demote` for it first", region.name,

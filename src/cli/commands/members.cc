@@ -55,6 +55,7 @@ Status RunMembers(const Arguments& arguments) {
   AnyHub hubs(*cluster, arguments.region, FromSeconds(arguments.timeout_s));
   HW_TRY(
       hubs.With(AnyHub::Proof::kOrWarning, [&](HubChannel& hub) { return statement.ReadOn(hub); }));
+  HW_TRY(statement.CheckPeriod());
 
   const std::vector<Json> lines = statement.Lines(cluster->config);
   if (!arguments.json) {
