@@ -1,4 +1,4 @@
-# A rate that went wrong in an outage passed the limit (open for one site's long update)
+# A rate that went wrong in an outage passed the limit (open for some C++ loops)
 
 **Found by** an independent test of weighing. A delta of 45 times its peers' size ended an outage unlimited, and the versions' error rose from 0.0023 to over 0.05.
 
@@ -8,7 +8,14 @@
 
 **Not built.** The root alone would limit a large, sound member whose steps do agree.
 
-**What stays.** One site returns alone with a long update, while its peers' are short. 400 noisy steps at 20 times the rate have the same size as 400 sound steps that agree, and an update tells nothing of its single steps. The site would have to report them.
-Or the hub could hold the long update until the site's next one shows its rate, which would miss a rate that was mended meanwhile. Neither has been tried.
+**One site that returns alone** has a long update, while its peers' are short. 400 noisy steps at 20 times the rate have the same size as 400 sound steps that agree, so the update can't tell.
+A site now measures each step on a sample of its weights, and offers the root mean square. The PyTorch wrapper already had such samples, also from a device.
+The steps must be over 5 times both the site's earlier ones and its peers', so a warm-up during the outage is no jump. After a hub's restart the peers may not be back yet, and their largest size stands in for them.
 
-**Tests.** `SizeLimit.ARateThatGoesWrongDoesNotHideInLongWork`, and the expected failure after it.
+Holding the long update until the next one shows the rate was not built. It would miss a rate that was mended meanwhile, and a site that leaves.
+
+**Cost.** About 64 values are read at each step of a NumPy or C++ loop, and again after a merge.
+
+**What stays.** A C++ loop with `overlap` or a stale mirror doesn't show its weights at each step, so its long update is judged as before.
+
+**Tests.** `SizeLimit.ARateThatGoesWrongDoesNotHideInLongWork` and the three after it, of which one is expected to fail, and `test_a_rate_that_goes_wrong_in_an_outage_is_limited_though_its_site_returns_alone`.

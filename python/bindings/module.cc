@@ -212,6 +212,8 @@ void BindTraining(nb::class_<PythonSite>& site) {
   site.def("report_noise", [](PythonSite& self, float share) {
     if (const Status status = self.site()->ReportNoise(share); !status.ok()) Raise(status.error());
   });
+  site.def("report_step_squares",
+           [](PythonSite& self, double squares) { ReportStepSquares(*self.site(), squares); });
   site.def("report_loss", [](PythonSite& self, double loss) { self.site()->ReportLoss(loss); });
   site.def("report_batch",
            [](PythonSite& self, std::uint64_t digest) { self.site()->ReportBatch(digest); });

@@ -99,6 +99,7 @@ struct SiteUpdate {
   Unit unit = Unit::kUnknown;
   double usual_squares = 0;  // These two are sums over the ranks.
   double inherited_squares = 0;
+  double step_size = 0;            // The largest of the ranks'.
   std::uint32_t fp32_tensors = 0;  // As in Applicant.
   std::optional<double> loss;      // The mean of the ranks'.
   std::vector<std::uint32_t> batches;

@@ -271,6 +271,7 @@ class UnrulySites {
     offer.set_loss(Figure(2));
     offer.set_usual_squares(Figure(0));
     offer.set_inherited_squares(Figure(0));
+    offer.set_step_size(offer.loss());
     for (std::uint64_t left = Count(2) % 8; left > 0; --left) offer.add_decay(Figure(0));
     proto::Trained& trained = *offer.add_trained();
     trained.set_key(Count(1));

@@ -291,8 +291,8 @@ class Members {
       if (step == 0) continue;
       work.push_back({.member = std::to_string(at),
                       .steps = steps,
-                      .size = step * std::sqrt(steps),
-                      .step = are_regions ? step : 0,
+                      .size = step * (steps_agree ? steps : std::sqrt(steps)),
+                      .step = tell_steps ? step : 0,
                       .restarted = std::exchange(restarted, false)});
     }
     const auto expected = [this](const std::string& name) {
@@ -324,7 +324,8 @@ class Members {
 
   std::vector<double> rates;
   bool only_pause = true;  // Or else those that deliver nothing have left.
-  bool are_regions = false;
+  bool tell_steps = false;
+  bool steps_agree = false;
   bool restarted = false;  // The first that delivers.
 
  private:
@@ -472,26 +473,61 @@ TEST(SizeLimit, NoiseInALongWarmUpOfNewcomersDoesNotLimitTheFirstMember) {
 }
 
 TEST(SizeLimit, ARateThatGoesWrongDoesNotHideInLongWork) {
-  for (const bool are_regions : {false, true}) {
+  for (const bool tell_steps : {false, true}) {
     Members all(3);
-    all.are_regions = are_regions;
+    all.tell_steps = tell_steps;
     all.Limited(40);
     all.rates[0] = 20;
     EXPECT_THAT(all.Round(800), ElementsAre(DoubleNear(0.05, 0.02), 1, 1));
   }
 }
 
-// Only a region's work tells how large its single steps were.
-TEST(SizeLimit, KnownBugARateThatGoesWrongInTheLongWorkOfOneSiteAloneIsLimited) {
-  const auto limit = [](bool are_regions) {
-    Members all(3);
-    all.are_regions = are_regions;
+// Its peers go on with short work, or have yet to come back to a restarted judge.
+TEST(SizeLimit, NorDoesItInTheLongWorkOfOneMemberAlone) {
+  for (const bool restarts : {false, true}) {
+    for (const double peers : {0, 1}) {
+      Members all(3);
+      all.tell_steps = true;
+      all.Limited(40);
+      if (restarts) all.ReplaceWeigher();
+      all.rates = {0, peers, peers};
+      if (peers > 0) all.Limited(400);
+      all.rates = {20, 0, 0};
+      EXPECT_LT(all.Round(800)[0], 0.1) << restarts << " " << peers;
+    }
+  }
+}
+
+// A C++ loop with `overlap`, or with a stale mirror, doesn't show its site the single steps.
+TEST(SizeLimit, KnownBugNorDoesItIfThatMemberCannotTellItsSteps) {
+  Members all(3);
+  all.Limited(40);
+  all.rates = {20, 0, 0};
+  KnownBug([&] { EXPECT_LT(all.Round(800)[0], 0.1); });
+}
+
+// All follow one schedule, which rises or falls while the first is away.
+TEST(SizeLimit, KnowingItsStepsLimitsNoSoundLongWork) {
+  const auto limit = [](unsigned seed, bool tell_steps) {
+    std::mt19937 dice(seed);
+    Members all(2 + seed % 3, seed);
+    all.tell_steps = tell_steps;
+    all.steps_agree = dice() % 2 == 0;
     all.Limited(40);
-    all.rates = {20, 0, 0};
-    return all.Round(800)[0];
+    const double growth = std::pow(1.01, static_cast<int>(dice() % 7) - 3);
+    double rate = 1;
+    for (int round = 0; round < 100; ++round) {
+      std::ranges::fill(all.rates, rate *= growth);
+      all.rates[0] = 0;
+      all.Round();
+    }
+    if (dice() % 2 == 0) all.ReplaceWeigher();
+    std::ranges::fill(all.rates, 0);
+    all.rates[0] = (1 + rate) / 2;
+    return all.Round(200)[0];
   };
-  EXPECT_LT(limit(true), 0.1);
-  KnownBug([&] { EXPECT_LT(limit(false), 0.1); });
+  for (unsigned seed = 0; seed < 200; ++seed)
+    EXPECT_EQ(limit(seed, true) == 1, limit(seed, false) == 1) << seed;
 }
 
 TEST(Lateness, WorkOlderThanSIsDiscountedAndThenRefused) {

@@ -18,7 +18,14 @@ from torch import jit, nn
 from headwater import _native
 from headwater.events import say
 from headwater.pytorch.readings import Readings, Use
-from headwater.pytorch.samples import Sampler, Values, as_values, differ, sum_of_bits
+from headwater.pytorch.samples import (
+    Sampler,
+    Values,
+    as_values,
+    differ,
+    mean_square_between,
+    sum_of_bits,
+)
 from headwater.pytorch.tensors import ModelTensor
 
 # The steps with no change before them that earn trust. Each breach multiplies their number by this.
@@ -50,6 +57,7 @@ class Edits:
         self.was_trust_breached = False  # By a step that the library has taken, unjudged.
         self._clean_steps, self._trust_after = 0, TRUST_AFTER_STEPS
         self._steps = 0
+        self._step_squares = 0.0
         self._has_stepped = False
         firsts = [(x.name, self.sampler.of(at, self.latest)) for at, x in enumerate(parameters)]
         self.judge = _native.Edits([(name, values.tolist()) for name, values in firsts])
@@ -111,9 +119,15 @@ class Edits:
 
         def use(sample: Values) -> None:
             self.last_step = self.before_step, sample
+            self._step_squares += mean_square_between(self.before_step, sample)
             self.judge.after_step(sample, trained)
 
         self._read(use)
+
+    def take_step_squares(self) -> float:
+        """The sum of the mean squares of the steps that were read since the last call."""
+        squares, self._step_squares = self._step_squares, 0.0
+        return squares
 
     def expect_load(self) -> None:
         """Before a restarted site's first step, a load may show in no sample and fire no hook."""

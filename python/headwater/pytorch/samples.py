@@ -71,6 +71,13 @@ def as_values(view: torch.Tensor) -> Values:
     return view.double().cpu().numpy()
 
 
+def mean_square_between(before: Values, after: Values) -> float:
+    """Places that aren't finite, such as a mask's, count as unmoved."""
+    with np.errstate(all="ignore"):
+        squares = np.square(after - before)
+        return float(squares.sum(where=np.isfinite(squares))) / max(1, squares.size)
+
+
 def differ(left: Values, right: Values) -> Flags:
     """Unlike !=, it finds a NaN the same as itself."""
     return np.not_equal(left.view(np.int64), right.view(np.int64))

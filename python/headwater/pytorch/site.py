@@ -539,6 +539,7 @@ class TorchSite(Site):
             super()._report_loss(loss)
 
     def _report_steps(self) -> None:
+        self._native.report_step_squares(self._edits.take_step_squares())
         for is_unbiased, sums in self._decay.take().items():
             shared = [holding.tensor for holding in self._holdings]
             by_tensor = {self._edits.parameters[at]: share for at, share in sums.items()}

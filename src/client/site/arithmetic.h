@@ -13,6 +13,7 @@
 
 #include "base/layout.h"
 #include "client/site/coded_vector.h"
+#include "client/site/sample.h"
 
 namespace headwater {
 
@@ -46,6 +47,8 @@ class Arithmetic {
   virtual void Merge(const Changes& changes, std::span<const float> growth) = 0;
   // x = P, with the buffers.
   virtual void Reset() = 0;
+  // Of the parameters in x, always at the same places. Empty if they are on a device.
+  [[nodiscard]] virtual Sample TakeSample() const = 0;
 
   // From any thread. Where a Seal or a copy since the last Reset met a value that isn't finite.
   [[nodiscard]] virtual std::optional<std::uint64_t> not_finite_at() const = 0;

@@ -129,6 +129,18 @@ void HostArithmetic::Reset() {
   tensors_.CopyBuffersOut();
 }
 
+Sample HostArithmetic::TakeSample() const {
+  const std::uint64_t first = tensors_.here().first;
+  const std::uint64_t stride = SampleStride(tensors_.buffers().first - first);
+  Sample sample;
+  for (std::uint64_t at = first; at < tensors_.buffers().first; at += stride) {
+    float value = 0;
+    tensors_.Read({at, 1}, {&value, 1});
+    sample.push_back(value);
+  }
+  return sample;
+}
+
 std::optional<std::uint64_t> HostArithmetic::not_finite_at() const {
   const std::uint64_t at = not_finite_at_;
   return at == kNowhere ? std::nullopt : std::optional(at);

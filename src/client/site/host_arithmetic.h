@@ -24,6 +24,7 @@ class HostArithmetic : public Arithmetic {
   void BeginSeal(Codec codec, std::span<const float> growth) override;
   void Merge(const Changes& changes, std::span<const float> growth) override;
   void Reset() override;
+  [[nodiscard]] Sample TakeSample() const override;
   [[nodiscard]] std::optional<std::uint64_t> not_finite_at() const override;
 
  protected:

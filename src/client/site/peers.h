@@ -18,6 +18,8 @@ Result<std::unique_ptr<Site>> JoinInPlace(SiteOptions options);
 bool IsAwaited(const Site& site);
 // Seals its steps, if so. The site stays. No Step may be under way.
 void SealIfAwaited(Site& site);
+// Adds to the sum of the steps' mean squares. With `overlap`, the site can't measure its steps.
+void ReportStepSquares(Site& site, double squares);
 // Why the hub has refused the sampler's site for good, if it has. This is for any site.
 std::optional<Error> RefusalOf(const Sampler& sampler);
 // Runs `work` as time that the loop spends in the library.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/convert.h"
 #include "base/spoiled.h"
@@ -184,6 +185,7 @@ std::uint64_t Session::BeginSeal(const Work& work) {
                                          : share);
   }
   offer.set_noise(work.noise);
+  offer.set_step_size(std::sqrt(work.step_squares / std::max<double>(1, offer.steps())));
   offer.set_unit(static_cast<std::uint32_t>(work.unit));
   if (work.losses > 0) {
     offer.set_loss(static_cast<float>(work.loss_sum / static_cast<double>(work.losses)));

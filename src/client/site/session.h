@@ -31,6 +31,7 @@ struct Work {
   Unit unit = Unit::kTokens;
   double loss_sum = 0;
   std::uint64_t losses = 0;
+  double step_squares = 0;   // The sum of the steps' mean squares, as far as those are known.
   std::vector<float> decay;  // These two are as in proto::Offer.
   std::vector<std::uint32_t> batches;
 };

@@ -20,6 +20,7 @@
 #include "client/site/pace.h"
 #include "client/site/peers.h"
 #include "client/site/site_sampler.h"
+#include "client/site/step_gauge.h"
 #include "work/health.h"
 #include "work/outage.h"
 
@@ -82,7 +83,8 @@ class TrainingSite final : public Site {
                Packing packing, std::unique_ptr<Arithmetic> arithmetic)
       : events_(std::move(options.events)),
         overlap_(options.overlap),
-        tensors_(options.tensors.size()) {
+        tensors_(options.tensors.size()),
+        arithmetic_(*arithmetic) {
     for (std::size_t index = 0; index < tensors_; ++index) {
       in_layout_.push_back(packing.index_in_layout(index));
     }
@@ -109,6 +111,10 @@ class TrainingSite final : public Site {
   void SealIfAwaited() {
     FinishSeal();
     if (!left_ && work_.tokens > 0 && awaited()) Seal(/*overlap=*/false);
+  }
+
+  void AddStepSquares(double squares) {
+    if (std::isfinite(squares)) work_.step_squares += squares;
   }
 
   void AsLibrary(const std::function<void()>& work) {
@@ -171,6 +177,7 @@ class TrainingSite final : public Site {
       stock.OnStep(tokens > 0);
       if (!stock.long_batches().AwaitsVerdicts()) awaited_none_at_ = stepped_at_;
     });
+    if (!overlap_) AddStepSquares(gauge_.AfterStep(arithmetic_.TakeSample(), tokens > 0));
     ++work_.steps;
     work_.empty_steps += tokens == 0 ? 1 : 0;
     work_.tokens += std::min(tokens, UINT64_MAX - work_.tokens);
@@ -183,6 +190,7 @@ class TrainingSite final : public Site {
     if (plan.merge) {
       merged_version_ = AppliedVersion();
       weights_->Merge();
+      AfterWriting();
     }
     if (work_.tokens == 0) work_.base_version = merged_version_;
     if (plan.seal && work_.tokens > 0) Seal(overlap_);
@@ -334,9 +342,14 @@ class TrainingSite final : public Site {
     StartNewWork();
   }
 
+  void AfterWriting() {
+    if (!overlap_) gauge_.AfterWriting(arithmetic_.TakeSample());
+  }
+
   void Reset() {
     merged_version_ = AppliedVersion();
     weights_->Reset();
+    AfterWriting();
     long_update_ = 0;
     StartNewWork();
   }
@@ -417,6 +430,7 @@ class TrainingSite final : public Site {
   const SiteEvents events_;
   const bool overlap_;
   const std::size_t tensors_;
+  const Arithmetic& arithmetic_;        // Of weights_.
   std::vector<std::size_t> in_layout_;  // The index of each.
   std::optional<Weights> weights_;
   std::unique_ptr<Exchange> exchange_;
@@ -427,6 +441,7 @@ class TrainingSite final : public Site {
   std::atomic<bool> has_left_ = false;  // For other threads.
 
   Work work_;
+  StepGauge gauge_;
   Status dropped_;  // Why steps that came after the newest update will be in none.
   std::future<void> seal_;
   std::uint64_t merged_version_ = 0;
@@ -544,6 +559,10 @@ Result<std::unique_ptr<Site>> JoinInPlace(SiteOptions options) {
 bool IsAwaited(const Site& site) { return dynamic_cast<const TrainingSite&>(site).awaited(); }
 
 void SealIfAwaited(Site& site) { dynamic_cast<TrainingSite&>(site).SealIfAwaited(); }
+
+void ReportStepSquares(Site& site, double squares) {
+  dynamic_cast<TrainingSite&>(site).AddStepSquares(squares);
+}
 
 std::optional<Error> RefusalOf(const Sampler& sampler) {
   return dynamic_cast<const SiteSampler&>(sampler).refusal();

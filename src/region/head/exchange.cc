@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/limits.h"
 
 namespace headwater::regional {
 
@@ -28,6 +29,8 @@ bool Exchange::Offer(const Applicant& rank, const proto::Offer& offer) {
   update_.decay.resize(std::max<std::size_t>(update_.decay.size(), offer.decay_size()));
   std::transform(offer.decay().begin(), offer.decay().end(), update_.decay.begin(),
                  update_.decay.begin(), std::ranges::max);
+  if (offer.step_size() > update_.step_size)
+    update_.step_size = std::min(kLargestWeight, offer.step_size());
   update_.usual_squares += offer.usual_squares();
   update_.inherited_squares += offer.inherited_squares();
   steps_.at(rank.rank) = offer.steps();

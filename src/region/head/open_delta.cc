@@ -78,6 +78,7 @@ Contribution OpenDelta::ContributionOf(const SiteUpdate& update) const {
           .size = ChangeIn(update, weights_),
           .unit = update.unit,
           .weights = weights_,
+          .step = update.step_size,
           .restarted = update.sources.at(0).update == 1};
 }
 

@@ -3,9 +3,10 @@
 import time
 
 import headwater
+import numpy as np
 import pytest
 import torch
-from local_run import LocalRun, step_until
+from local_run import PATIENCE_S, LocalRun, step_until
 from safetensors.torch import load_file
 from torch import nn
 
@@ -65,3 +66,54 @@ def test_a_burst_of_one_site_is_limited_and_the_site_is_told(tmp_path, region):
         assert any("limited" in each.reason and each.kept < 0.3 for each in bad.site.receipts)
         assert bad.site.receipts[0].verdict == "applied"
         assert not any("limited" in each.reason for each in sound.site.receipts)
+
+
+class Stepper:
+    """Its steps are `rate` times noise, or times one direction if they `agree`."""
+
+    def __init__(self, run, uses_torch):
+        self.rate, self.agree = 1, False
+        self.model = nn.ParameterDict({"w": torch.ones(4096)})
+        self.optimizer = torch.optim.SGD(self.model.parameters(), 1e-5) if uses_torch else None
+        if self.optimizer:
+            self.site = run.join(headwater.join, self.model, self.optimizer, tokens_per_step=10)
+        else:
+            self.weights = np.ones(4096, np.float32)
+            self.site = run.join(headwater.ArraySite, {"w": self.weights})
+
+    def step(self):
+        gradient = self.rate * (torch.ones(4096) if self.agree else torch.randn(4096))
+        if self.optimizer:
+            self.model["w"].grad = gradient
+            self.optimizer.step()
+        else:
+            self.weights -= 1e-5 * gradient.numpy()
+            self.site.step(10)
+
+
+@pytest.mark.parametrize("uses_torch", [False, True], ids=["numpy", "torch"])
+def test_a_rate_that_goes_wrong_in_an_outage_is_limited_though_its_site_returns_alone(
+    tmp_path, uses_torch
+):
+    """400 noisy steps at 20 times the rate are as large as 400 sound ones that agree."""
+
+    def is_limited(rate, agree):
+        with LocalRun(tmp_path / str(rate), hub=LocalRun.PREDICTABLE) as run:
+            odd, *_ = sites = [Stepper(run, uses_torch) for _ in range(3)]
+            for each in sites:
+                each.agree = agree
+            step_until(lambda: odd.site.version.number > 10, *(each.step for each in sites))
+            run.crash()
+            for _ in range(50):
+                odd.step()
+            odd.rate, before = rate, odd.site.receipts[-1].last_update
+            for _ in range(400):
+                odd.step()
+            run.start()
+            odd.site.leave(PATIENCE_S)
+            last = odd.site.receipts[-1]
+            assert last.first_update > before
+            return "limited" in last.reason
+
+    assert not is_limited(1, agree=True)
+    assert is_limited(20, agree=False)
