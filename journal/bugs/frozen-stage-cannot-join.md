@@ -1,4 +1,4 @@
-# A pipeline with a wholly frozen stage can't join (open)
+# A pipeline with a wholly frozen stage couldn't join
 
 **Found by** an independent test of the connectors.
 
@@ -6,6 +6,9 @@
 
 **Cause.** `Inventory` judges a rank's part as if it were the model. Such a rank also steps no torch optimizer, so it would never take part in the ranks' vote.
 
-**Left to do.** Let a rank with only stub optimizers vote from Megatron's own `step`. No fix has been tried.
+**Fix.** Only a site whose ranks all train nothing is refused. A frozen rank takes part through an optimizer over its frozen parameters, and `join` raises if it has none, since the others would wait for it.
+For Megatron-Core, `join` makes that optimizer, and steps it after each of Megatron's steps. Such a rank never says that a step trained, so the others' skip still counts. It costs nothing.
 
-**Test.** `test_a_pipeline_with_a_frozen_stage_joins` is expected to fail. It uses plain torch stages, and covers only the join.
+**Wrong guess.** Megatron gives such a stage no stub, but a real optimizer with empty groups.
+
+**Tests.** `test_a_pipeline_with_a_frozen_stage_joins` and `test_a_megatron_pipeline_with_a_frozen_stage_trains_as_it_does_alone`.

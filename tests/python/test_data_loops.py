@@ -118,6 +118,16 @@ def test_a_loop_ends_though_its_last_batch_has_no_tokens(plain_run, make):
     assert len({*tally.trained}) == 116
 
 
+def test_a_last_batch_with_no_tokens_is_done_like_any_other(plain_run):
+    tally = Tally(plain_run, 8)
+    batches = tally.site.batches(Data("rows", 8, block=8), 4)
+    while batches.remain():
+        for batch in batches:
+            tally.site.step(0) if 7 in batch else tally.train([batch])
+    with known_bug("only a step with tokens makes a sample done"):
+        assert batches.passes_done == [1]
+
+
 @pytest.mark.parametrize("make", [batches_of, stream_of])
 def test_a_loop_that_accumulates_batches_of_an_iteration_each_is_told_the_cure(plain_run, make):
     tally = Tally(plain_run, 120)

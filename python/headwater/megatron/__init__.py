@@ -6,6 +6,7 @@ while site.catch_up(schedule) < steps:
     ...
 """
 
+import functools
 import json
 from collections.abc import Iterator
 from contextlib import suppress
@@ -84,8 +85,10 @@ def join(
     # Those that aren't saved are counts of this step, and tables that follow the settings.
     unsaved = [name for name, _ in whole.named_buffers() if name not in places]
     options["local"] = [*options.get("local", ()), *unsaved]
-    inner = [part.optimizer for part in parts]
+    inner = [x.optimizer for x in parts] if stepped else [torch.optim.SGD(whole.parameters(), lr=0)]
     site = headwater.pytorch.join(whole, inner, hub, places=places, **options)
+    if not stepped:
+        _step_along(inner[0], optimizer)
     follow_skips(optimizer, site._optimizers)
     return site
 
@@ -113,6 +116,20 @@ def save_config(
     text = json.dumps(config_of(chunk, vocabulary), indent=2)
     Path(folder).mkdir(parents=True, exist_ok=True)
     Path(folder, "config.json").write_text(text)
+
+
+def _step_along(idle: torch.optim.Optimizer, optimizer: Any) -> None:
+    """A wholly frozen stage steps none of its parameters, but its rank must take part."""
+    step = optimizer.step
+
+    @functools.wraps(step)
+    def followed(*given: Any, **named: Any) -> Any:
+        has_stepped, *_ = found = step(*given, **named)
+        if has_stepped:
+            idle.step()
+        return found
+
+    optimizer.step = followed
 
 
 def _parts_of(optimizer: Any) -> Iterator[Any]:

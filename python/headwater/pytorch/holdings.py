@@ -92,7 +92,9 @@ def deal(ranks: Ranks, tensors: list[ModelTensor]) -> list[Holding]:
         for holding in parts:
             holding.spec, holding.replicas = census.specs[holding.spec.name], replicas
     named = {holding.spec.name: holding for parts in own.values() for holding in parts}
-    device = min(tensors, key=lambda each: each.role is not Role.PARAMETER).value.device
+    device = next(
+        (x.value.device for x in tensors if x.role is Role.PARAMETER), torch.device("cpu")
+    )
     holdings = [named.get(name) or _stand_in(spec, device) for name, spec in census.specs.items()]
     for replicas in dict.fromkeys(holding.replicas for holding in holdings):
         alike = [holding for holding in holdings if holding.replicas is replicas]

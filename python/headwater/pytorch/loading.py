@@ -41,7 +41,7 @@ def load_version(version: HeldVersion, model: nn.Module, local: Collection[str])
     """A model that isn't the run's is refused before any of it is written."""
     if not isinstance(model, nn.Module):
         raise HeadwaterError(f"the model is a {type(model).__name__}; give a torch.nn.Module")
-    inventory = Inventory(model, (), local, {}, {}, trains=False)
+    inventory = Inventory(model, (), local, {}, {})
     if inventory.shards or any(isinstance(each.value, DTensor) for each in inventory.tensors):
         raise HeadwaterError(
             "a version can't be loaded into a sharded model; use a whole model, or take each "

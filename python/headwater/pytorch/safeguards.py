@@ -15,6 +15,7 @@ from headwater.pytorch.edits import Edits
 from headwater.pytorch.holdings import Holding
 from headwater.pytorch.ranks import Ranks
 from headwater.pytorch.samples import Sampler, Values, as_values, spread_over
+from headwater.pytorch.tensors import ModelTensor
 
 FEWEST_VALUES = 16  # Fewer could be near by chance.
 MOST_UNSEEN_STEPS = 8  # SAM and its like move the weights a few times within one step.
@@ -27,12 +28,17 @@ class UnseenSteps:
     """Counts the backward passes since the last optimizer step that met other weights."""
 
     def __init__(self, edits: Edits) -> None:
-        watched = [each for each in edits.parameters if each.parameter.requires_grad][-1]
-        self._edits, self._name, self._weights = edits, watched.name, watched.parameter
+        self._edits = edits
         self._last: torch.Tensor | None = None
         self._count: torch.Tensor | int = 0  # It stays on the device, so few passes have to wait.
         self._passes = 0
         self._has_warned = False
+        self.close: Callable[[], None] = lambda: None
+        if trained := [each for each in edits.parameters if each.parameter.requires_grad]:
+            self._watch(trained[-1])
+
+    def _watch(self, watched: ModelTensor) -> None:
+        self._name, self._weights = watched.name, watched.parameter
         # Only the first kind of hook sees autograd.grad, and FSDP runs only the second.
         register: Callable[..., RemovableHandle] = self._weights.register_hook
         if isinstance(self._weights, DTensor):

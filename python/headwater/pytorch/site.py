@@ -51,6 +51,7 @@ from headwater.settings import FilePath, Settings, find_settings, read_state
 from headwater.site import Site, checked_unit, token_count
 from headwater.supply import Broadcast
 
+NOTHING_TO_TRAIN = "the model has no parameter with requires_grad=True"
 ONLY_COUNT = Plan(merge=False, seal=False, refused_update=0)
 
 _sites: dict[Inventory, "TorchSite"] = {}
@@ -357,7 +358,7 @@ class TorchSite(Site):
         if self._zeros.may_be_undone() or self._steps == 0:
             plan = plan._replace(seal=False)
         frozen_changed = self._constants.changed(edits.readings)
-        flags = frozen_changed, edits.was_trust_breached, has_trained
+        flags = frozen_changed, edits.was_trust_breached, has_trained and bool(edits.parameters)
         agreed = self._ranks.agree(Vote(plan, edits.change, edits.echo, *flags, tokens))
         if agreed is None:
             self._unreported += [tokens] * has_trained
@@ -684,6 +685,17 @@ class TorchSite(Site):
             raise
 
 
+def _check_stages(of_ranks: list[tuple[bool, bool]]) -> None:
+    """For each rank, whether it trains a parameter, and whether it has an optimizer."""
+    if not any(trains for trains, _ in of_ranks):
+        raise HeadwaterError(NOTHING_TO_TRAIN)
+    if (False, False) in of_ranks:
+        raise HeadwaterError(
+            f"rank {of_ranks.index((False, False))} trains no parameter, but must take part in "
+            "each step. Give it an optimizer over its frozen parameters, and step that too"
+        )
+
+
 def _is_audited(step: int) -> bool:
     return step.bit_count() == 1 or step % 256 == 0
 
@@ -765,6 +777,9 @@ def join(
     for theirs, earlier in _sites.copy().items():
         if theirs.trains_any_of(inventory):  # A framework may begin again without having ended.
             earlier._leave_or_warn()
+    trains = bool(inventory.having(Role.PARAMETER))
+    if not trains and not (dist.is_available() and dist.is_initialized()):
+        raise HeadwaterError(NOTHING_TO_TRAIN)
     optimizers = Optimizers(
         inventory, zero.others, Formulas(decay, rounding), zero.last_stepped(inventory)
     )
@@ -774,6 +789,7 @@ def join(
     ranks = Ranks(group)
     with ranks.waiting_for_hub():
         settings = dataclasses.replace(settings, name=ranks.first_ranks(settings.name))
+        _check_stages(ranks.gather((trains, bool(optimizers.followed))))
         check_ties(ranks, inventory.having(Role.PARAMETER))
     with zero.ungathered(), ranks.waiting_for_hub():
         site = join_as_saved(

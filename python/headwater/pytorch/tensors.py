@@ -172,7 +172,6 @@ class Inventory:
         local: Patterns,
         places: Mapping[str, Place],
         masters: GivenMasters,
-        trains: bool = True,
     ) -> None:
         self.model = model
         self._buffers, self._local = buffers, local
@@ -206,8 +205,6 @@ class Inventory:
                 first.role = min(first.role, each.role, key=lambda role: role.value)
         self.tensors = list(by_memory.values())
         self._parameters = self.having(Role.PARAMETER)
-        if trains and not self._parameters:
-            raise HeadwaterError("the model has no parameter with requires_grad=True")
         for name in sorted(places.keys() - self.by_name.keys()):
             raise HeadwaterError(f"places= has {name!r}, which is none of the model's tensors")
         for name, count in Counter(tensor.run_name for tensor in self.tensors).items():

@@ -318,9 +318,18 @@ def open_batches_for_each_epoch():
 
 
 def freeze_a_stage():
-    """The first stage trains nothing. If it can't join, the launcher ends the second."""
+    """The first stage trains nothing, and takes the batches."""
     stage = Sum().requires_grad_(dist.get_rank() > 0)
-    join_sum(nn.ModuleDict({f"stage{dist.get_rank()}": stage}))[0].leave(120)
+    model = nn.ModuleDict({f"stage{dist.get_rank()}": stage})
+    optimizer = torch.optim.SGD(model.parameters(), 2**-10)
+    with pytest.raises(headwater.HeadwaterError, match="rank 0 trains no parameter"):
+        headwater.join(model)
+    site = headwater.join(model, optimizer)
+    for _ in site.batches(headwater.Data("rows", 40), 2, part=(0, 1)):
+        stage.w.grad = -torch.ones(256) if dist.get_rank() else None
+        optimizer.step()
+        time.sleep(0.01)
+    site.leave(120)
 
 
 def prune_apart():

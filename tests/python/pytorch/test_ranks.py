@@ -7,7 +7,6 @@ import pytest
 import torch
 from headwater.pytorch.ranks import LACKS_MODEL, Ranks, Vote
 from headwater.records import Plan
-from known_bug import known_bug
 from local_run import PATIENCE_S, output_of, step_until
 from loops import Climber, assert_climbed, exported, first_weights
 from rank import make_model
@@ -130,12 +129,9 @@ def test_new_batches_for_each_epoch_make_no_more_process_groups(plain_run):
     output_of(torchrun(plain_run, 2, "none", "epochs"))
 
 
-def test_a_pipeline_with_a_frozen_stage_joins(run):
-    ranks = start_ranks(run, 2, "none", "frozen")
-    errors = ranks.communicate(timeout=2 * PATIENCE_S)[1]
-    assert ranks.returncode == 0 or "no parameter with requires_grad" in errors, errors
-    with known_bug("a rank's part is judged as if it were the model"):
-        assert ranks.returncode == 0
+def test_a_pipeline_with_a_frozen_stage_joins(plain_run):
+    output_of(start_ranks(plain_run, 2, "none", "frozen"))
+    assert_climbed(plain_run, exported(plain_run)["stage1.w"], 20)
 
 
 def test_the_advice_after_another_ranks_edit_has_no_made_up_name(run):

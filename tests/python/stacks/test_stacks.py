@@ -40,6 +40,10 @@ def test_drawn_roles_and_splits_give_the_model_of_the_job_alone():
     assert "passed" in launch(HERE / "roles.py", ranks=2)
 
 
+def test_a_megatron_pipeline_with_a_frozen_stage_trains_as_it_does_alone():
+    assert "passed" in launch(HERE / "frozen_megatron.py", ranks=2)
+
+
 def test_an_anneal_makes_all_its_steps_from_a_checkpoint_of_the_first_phase():
     assert "passed" in launch(HERE / "anneals.py", ranks=1)
 
