@@ -481,3 +481,11 @@ Of 93 such closings in `history_test` and the simulator, 85 were within 0.0005 o
 |---|---|---|
 | `test_status_does_not_count_a_voter_that_is_cut_off` | It became a part of `test_a_hub_that_missed_a_change_of_voters_does_not_name_them` | That cuts the same links, and also wants the warning of a bare majority |
 | `test_members_until_a_time_includes_the_run_that_was_backed_up` | It was expected to fail, and asked for the old tokens from a backup of 0.3.0, which has no time. Two tests replace it | A new backup must give the same table as with no `--until`. The old backup must give a refusal, and never zero |
+
+## Paced backups and exports
+
+| Check | Change |
+|---|---|
+| `test_a_backup_to_a_bucket_stays_within_the_budget` | Half the values, since a paced upload of a small part takes twice as long. The limit is the same, and one burst would still pass it by a quarter |
+| `test_an_export_that_names_a_far_region_keeps_to_its_budget` | A smaller model, since the export now takes its time. It must succeed, and keep to a quarter of the budget, where a refusal or the whole budget passed before |
+| `test_an_export_from_another_regions_hub_keeps_to_its_budget` | Its last export has `--local`, or it would take nine minutes |

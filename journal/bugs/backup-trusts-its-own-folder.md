@@ -1,11 +1,16 @@
-# A backup takes the model's files from the command's own folder (open)
+# A backup took the model's files from the command's own folder
 
 **Found by** independent tests of backups and of the operator's tools.
 
-**How it shows.** A backup that is made with a hub's folder lacks the configuration and the tokenizer. The cluster file [had the same fault](backup-takes-a-stale-cluster-file.md).
+**How it showed.** A backup that was made with a hub's folder lacked the configuration and the tokenizer, and nothing said so. The cluster file [had the same fault](backup-takes-a-stale-cluster-file.md).
 
-**Cause.** The command reads those files from its own folder, and hubs need not have them.
+**Cause.** The command read those files from its own folder, and the manual gave them to no hub.
 
-**Left to try.** Refuse a folder that lacks the model's files.
+**Fix.** Hubs get `model-files` with the first weights, and a command whose folder lacks it asks the hub. If both lack it, the backup says so in its record and in a warning. `init --credentials-from` then takes the files from the old folder, as it does for a backup of 0.3.0.
+`init --from` now makes the folder even if it is empty, so that a run without such files gets no warning.
 
-**Test.** `test_a_backup_from_a_hubs_own_folder_has_the_models_files` is expected to fail.
+**Turned down.** Refusing the backup. The weights matter far more than files that the model's publisher also has.
+
+**Tests.** The first two of `tests/cli/test_backup_contents.py`.
+
+**Cost.** A run that 0.3.0 began from a single file gets a needless warning, until the operator makes the folder.

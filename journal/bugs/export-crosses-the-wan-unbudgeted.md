@@ -16,3 +16,11 @@ But that command's hubs are all on loopback, where nothing can cross a WAN. So `
 `test_an_export_from_a_folder_of_no_region_must_name_one` shows it.
 
 **Cost.** An export on a site's machine fails while its hub is down, and names `--region`.
+
+**The third fix.** An export that named a far `--region` was still unpaced, and so were a backup's reads of the ledger. Any question can now go on the budget, and an export's do if its credentials are of another region. `--local` overrides that.
+A backup reads the ledger on the budget unless its credentials are of the hub's region. The tests are `test_an_export_that_names_a_far_region_keeps_to_its_budget` and `test_a_backup_reads_the_ledger_within_the_budget`.
+At first a backup read on to the ledger's end, which on a thin link grew faster than it was read. It now stops at the entry that was the last when it began.
+
+**Its cost.** Such an export of 13B values takes 3 minutes at 10 Gbps, where it took 42 s.
+
+**What is left.** With an operator's or a reader's credential, `--region` is taken to say where the machine is. A far holder who names a region looks the same as a near one.

@@ -183,12 +183,11 @@ std::string ClusterFolder::SiteAddresses(RegionId region) const {
 }
 
 Result<std::unique_ptr<Reader>> ClusterFolder::Connect(RegionId region, double timeout_s,
-                                                       bool allow_old) const {
+                                                       const Manner& manner) const {
   const Result<TlsContext> tls = TlsFor(region);
   HW_TRY(tls);
   return OpenReader(*tls, SiteAddresses(region),
-                    std::chrono::ceil<std::chrono::milliseconds>(FromSeconds(timeout_s)),
-                    allow_old);
+                    std::chrono::ceil<std::chrono::milliseconds>(FromSeconds(timeout_s)), manner);
 }
 
 }  // namespace headwater

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "client/reader/manner.h"
 #include "config/config.h"
 #include "headwater/reader.h"
 #include "net/tls.h"
@@ -57,7 +58,7 @@ struct ClusterFolder {
   [[nodiscard]] std::string SiteAddresses(RegionId region) const;
 
   [[nodiscard]] Result<std::unique_ptr<Reader>> Connect(RegionId region, double timeout_s,
-                                                        bool allow_old = false) const;
+                                                        const Manner& manner = {}) const;
 
   Path dir;
   ClusterConfig config;

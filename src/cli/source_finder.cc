@@ -72,7 +72,7 @@ Result<Source> FindAmong(const ClusterFolder& cluster, const SourceArguments& ar
     AnyHub hubs(cluster, arguments.region, timeout,
                 {arguments.version, /*values=*/true, arguments.allow_old});
     HW_TRY(hubs.With(AnyHub::Proof::kNone, [](HubChannel& /*hub*/) { return Status(); }));
-    return Source{.region = hubs.region(), .allow_old = arguments.allow_old};
+    return Source{.region = hubs.region(), .manner = {.allow_old = arguments.allow_old}};
   }
   const auto regions = cluster.Select(arguments.region);
   HW_TRY(regions);
@@ -134,7 +134,7 @@ Result<std::unique_ptr<HubChannel>> Source::Dial(const ClusterFolder& cluster,
   auto addresses = AddressBook::Parse(cluster.SiteAddresses(region));
   HW_TRY(addresses);
   auto hub = std::make_unique<HubChannel>(*tls, *std::move(addresses), timeout);
-  hub->set_allow_old(allow_old);
+  hub->set_manner(manner);
   return hub;
 }
 
@@ -147,21 +147,25 @@ Status Source::Admits(const Version& version) const {
 
 Result<Source> FindSource(const ClusterFolder& cluster, SourceArguments arguments) {
   // A model crosses the WAN only if the user says so.
-  const std::string own = arguments.region.empty() ? OwnRegion(cluster) : "";
-  if (!own.empty()) arguments.region = own;
+  const std::string own = OwnRegion(cluster);
+  const bool is_named = !arguments.region.empty();
+  if (!is_named) arguments.region = own;
   if (arguments.region.empty() && MayCrossTheWan(cluster)) {
     return Error{ErrorCode::kInvalid,
                  "name the region whose hub sends the model, with --region. Choose the one that "
                  "this machine is in, since no WAN budget holds an export back"};
   }
   auto source = FindAmong(cluster, arguments);
-  if (!source.ok() && !own.empty()) {
+  if (source.ok()) {
+    source->is_near = arguments.local || own == cluster.config.regions[source->region].name;
+    source->manner.on_budget = !own.empty() && !source->is_near;
+  }
+  if (!source.ok() && !own.empty() && !is_named) {
     return Error{
         source.error().code,
-        fmt::format(
-            "{}\nOnly {} was asked, which is the region of the credentials here. With "
-            "--region, another hub sends the model. An export then goes outside its WAN budget",
-            source.error().message, own)};
+        fmt::format("{}\nOnly {} was asked, which is the region of the credentials here. With "
+                    "--region, another hub sends the model, at a quarter of its WAN budget",
+                    source.error().message, own)};
   }
   return source;
 }

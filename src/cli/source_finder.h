@@ -26,6 +26,7 @@ auto Persist(Duration timeout, const Attempt& attempt) {
 struct SourceArguments : ReaderArguments {
   std::optional<std::uint64_t> version;
   bool allow_old = false;
+  bool local = false;
 
   void AddTo(const Command& command);
   // Adds advice if the hub lacks the version that was named.
@@ -35,7 +36,8 @@ struct SourceArguments : ReaderArguments {
 struct Source {
   RegionId region = 0;
   std::uint64_t at_least = 0;  // The version that was acknowledged, if the newest is wanted.
-  bool allow_old = false;
+  Manner manner;         // It is on the budget if this machine is known to be in another region.
+  bool is_near = false;  // This machine is known to be in the hub's region.
 
   // Another of the hub's machines may answer the next question.
   [[nodiscard]] Status Admits(const Version& version) const;

@@ -83,7 +83,12 @@ void Statement::Take(const proto::Manifest& manifest) {
     }
   }
   quarantines_.Take(manifest);
+  for (const proto::Quarantine& entry : manifest.quarantines()) {
+    if (manifest.has_legacy()) heirs_.insert(entry.region());
+  }
+  seating_.Take(manifest);
   for (const proto::Grant& grant : manifest.grants()) {
+    heirs_.insert(grant.region());
     if (counts && grant.incarnation() > 1 && grant.nonce() != 0)
       ++regions_[grant.region()].hub_restarts;
   }
@@ -164,6 +169,14 @@ void Statement::BequeathQuarantines(const ClusterConfig& config, proto::Legacy& 
     member.set_region(NameOf(config, entry.region()));
     member.set_site(entry.site());
     member.set_state(entry.state());
+  }
+  for (const proto::Legacy::Member& member : legacy_.quarantines()) {
+    const auto region = std::ranges::find(config.regions, member.region(), &RegionConfig::name);
+    const auto id = static_cast<RegionId>(region - config.regions.begin());
+    if (region == config.regions.end() ||
+        (!heirs_.contains(id) && quarantines_.At(id, member.site()) == proto::Quarantine::NONE)) {
+      *legacy.add_quarantines() = member;
+    }
   }
 }
 

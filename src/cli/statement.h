@@ -2,10 +2,12 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "cli/output.h"
 #include "client/reader/hub_channel.h"
 #include "config/config.h"
+#include "ledger/seating.h"
 #include "work/books.h"
 #include "work/quarantine.h"
 
@@ -31,7 +33,9 @@ class Statement {
   [[nodiscard]] std::vector<Json> Lines(const ClusterConfig& config) const;
   // Writes its accounts down for a run that goes on from this one.
   void Bequeath(const ClusterConfig& config, proto::Legacy& legacy) const;
+  // With those that this run has taken over for regions that never joined it.
   void BequeathQuarantines(const ClusterConfig& config, proto::Legacy& legacy) const;
+  [[nodiscard]] Voters voters() const { return seating_.voters(); }
 
  private:
   // Stands for all sites in the entries of releases that recorded only regions.
@@ -48,6 +52,9 @@ class Statement {
   std::int64_t until_;
   std::map<RegionId, OfRegion> regions_;
   Quarantines quarantines_;
+  std::set<RegionId>
+      heirs_;  // The regions that have got any quarantines that the backup had for them.
+  Seating seating_;
   proto::Legacy legacy_;
   std::uint64_t legacy_ends_s_ = 0;
   std::uint64_t entries_ = 0;

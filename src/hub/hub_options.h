@@ -33,6 +33,8 @@ struct HubOptions {
   GivenWeights first_weights;
   // Fails if this machine can't begin a run with that model.
   std::function<Status(const Layout&)> fits;
+  // As PackModelFiles, of the machine's folder.
+  std::function<Result<std::string>()> model_files = [] { return std::string(); };
   // Called if the process can't go on, as when its disk or a port can't be opened.
   std::function<void(const Error&)> on_fatal;
 

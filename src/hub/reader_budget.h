@@ -1,4 +1,4 @@
-// Fits readers' values into the hub's WAN budget, for readers that take them out of the region.
+// Fits readers' answers into the hub's WAN budget, for readers that take them out of the region.
 #pragma once
 
 #include <mutex>
@@ -12,6 +12,13 @@ namespace headwater {
 // All of a stripe's readers share one part of its link. Each calls from its own thread.
 class ReaderBudget {
  public:
+  // The bytes a second that readers get of a link.
+  static double RateOn(double link_bytes_per_s);
+  // How large an answer should be that goes in one piece.
+  static std::size_t MostAtOnce(const Mesh& mesh);
+
+  // Charges such an answer to the mesh, and sleeps until it may go.
+  void Charge(Mesh& mesh, std::size_t bytes);
   // Passes the values to `send` in small pieces, with sleeps between, and charges them to the mesh.
   Status Send(Mesh& mesh, ByteView values, const StripeView::Sink& send);
 

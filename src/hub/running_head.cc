@@ -376,6 +376,8 @@ class RunningHead final : private HubView, public StripeHost {
 
   std::string ClusterFile() override { return assignment().options.live->get()->text; }
 
+  Result<std::string> ModelFiles() override { return assignment().options.model_files(); }
+
   Result<Version> Newest(Disk disk) override {
     return Ask([this, disk]() -> Result<Version> {
       if (!Serves(disk)) return NotReady();

@@ -303,7 +303,7 @@ Status StripeHost::ReadValues(const proto::Question::Pull& pull, const Sink& tak
     for (const Blob& bytes : *read) {
       const std::uint64_t before = ShardBytes(layout.shard(shard++).first, vectors);
       const ByteView values = ByteView(*bytes).subspan(skip - std::min(skip, before));
-      HW_TRY(pull.on_budget() ? reader_budget_.Send(*mesh_, values, take) : take(values));
+      HW_TRY(take(values));
     }
   }
   return {};

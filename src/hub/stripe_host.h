@@ -126,6 +126,11 @@ class StripeHost : private Jobs, private StripeView {
   Result<Held> Hold(std::uint64_t version) override;
   [[nodiscard]] std::vector<std::string> addresses() const override;
   Status ReadValues(const proto::Question::Pull& pull, const Sink& take) override;
+  Status SendOnBudget(ByteView values, const Sink& send) override {
+    return reader_budget_.Send(*mesh_, values, send);
+  }
+  [[nodiscard]] std::size_t MostAtOnce() const override { return ReaderBudget::MostAtOnce(*mesh_); }
+  void Charge(std::size_t bytes) override { reader_budget_.Charge(*mesh_, bytes); }
 
   // Fails if the control thread stalls first, or the shift ends.
   template <typename Answer>

@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -86,6 +87,19 @@ def test_a_backup_that_is_cut_off_or_finds_no_room_leaves_the_last_one_whole(hub
 
     last = back_up(hubs.folder, target, "--local")
     assert {*target.iterdir()} == {Path(first.place), Path(last.place)}
+
+
+def test_a_backup_reads_the_ledger_within_the_budget(tmp_path):
+    with SharingHubs(tmp_path, "beat = 0.01", regions=["north", "east"]) as hubs:
+        hubs.serve_all()
+        hubs.site("oslo", "north", values=128)
+        hubs.advance("north", 100)
+        output("drain", hubs.folder)
+        set_budget(hubs, 0.2)
+        ledger_bytes = 200 * hubs.status("north")["version"]  # Each entry has more.
+        began = time.monotonic()
+        back_up(hubs.folder, tmp_path / "backups", "--region=north")
+        assert time.monotonic() - began > 8 * ledger_bytes / (0.2e6 / 4)
 
 
 def test_a_backup_goes_on_from_where_it_was_when_its_hub_was_killed(hubs, tmp_path):

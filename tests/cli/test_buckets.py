@@ -2,10 +2,15 @@
 
 import json
 import subprocess
+import threading
+import time
+from contextlib import closing, contextmanager, nullcontext
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from backups import back_up
-from command import BIN, eventually, output, refusal
+from command import BIN, call, eventually, output, refusal
 from headwater_lab.running.ports import reserve_ports
 from hubs import SharingHubs
 from known_bug import known_bug
@@ -16,10 +21,14 @@ WEED = BIN.parents[1] / ".venv/seaweedfs/bin/weed"
 KEY, SECRET = "tester", "the-secret-of-a-test"
 
 
-def rclone(endpoint, *words):
+def rclone_command(endpoint, *words):
     options = [f"--s3-endpoint={endpoint}", f"--s3-access-key-id={KEY}", "--s3-provider=Other"]
     options += [f"--s3-secret-access-key={SECRET}", "--config=/dev/null", "--low-level-retries=1"]
-    command = ["rclone", *options, *words]
+    return ["rclone", *options, *words]
+
+
+def rclone(endpoint, *words):
+    command = rclone_command(endpoint, *words)
     return subprocess.run(command, input=b"x", capture_output=True, timeout=120, check=False)
 
 
@@ -101,7 +110,7 @@ def test_a_bucket_keeps_backups_and_each_mistake_is_named(hubs, endpoint, tmp_pa
 
 def test_a_backup_to_a_bucket_stays_within_the_budget(hubs, endpoint, monkeypatch):
     hubs.serve_all()
-    hubs.site("oslo", "north", values=100_000)
+    hubs.site("oslo", "north", values=50_000)
     hubs.advance("north", 1)
     output("drain", hubs.folder)
     hubs.kill("oslo")
@@ -112,8 +121,71 @@ def test_a_backup_to_a_bucket_stays_within_the_budget(hubs, endpoint, monkeypatc
     back_up(hubs.folder, "s3://pail/run")
     wan.ended = True
     most = max(sum(size for t, size in wan.carried if 0 <= t - t0 < 5) for t0, _ in wan.carried)
-    with known_bug("rclone gathers a whole chunk, and sends it at once"):
-        assert 8 * most / 5 <= 0.5e6
+    assert 8 * most / 5 <= 0.5e6
+
+
+@contextmanager
+def dating_uploads(endpoint):
+    """The address of the same storage, which lists each upload with a date, as S3 does."""
+
+    class Dating(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def forward(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            with closing(HTTPConnection(endpoint.removeprefix("http://"))) as storage:
+                storage.request(self.command, self.path, body or None, dict(self.headers))
+                answer = storage.getresponse()
+                date = b"<Initiated>2020-01-01T00:00:00Z</Initiated>"
+                said = answer.read()
+            if "uploads" in self.path and self.command == "GET":
+                said = said.replace(b"<Upload>", b"<Upload>" + date)
+            self.send_response_only(answer.status)
+            for name, value in answer.getheaders():
+                if self.command == "HEAD" or name not in ("Content-Length", "Transfer-Encoding"):
+                    self.send_header(name, value)
+            if self.command != "HEAD":
+                self.send_header("Content-Length", str(len(said)))
+            self.end_headers()
+            self.wfile.write(said)
+
+        do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward
+
+    with ThreadingHTTPServer(("127.0.0.1", reserve_ports(1)[0]), Dating) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
+
+
+@pytest.mark.parametrize("dated", [True, False])
+def test_a_later_backup_aborts_a_killed_upload_but_no_young_one_or_other_runs(
+    hubs, endpoint, monkeypatch, dated
+):
+    def uploads():
+        listed = rclone(endpoint, "backend", "list-multipart-uploads", ":s3:pail").stdout
+        return {upload["Key"] for upload in json.loads(listed)["pail"] or ()}
+
+    old = "version-1-20200101T000000.000Z/part-0"
+    staying = {
+        f"run-2/{old}",
+        time.strftime("run/version-1-%Y%m%dT%H%M%S.000Z/part-0", time.gmtime()),
+    }
+    for key in (f"run/{old}", *staying):
+        words = ("rcat", "--size=20000000", "--s3-upload-cutoff=0", f":s3:pail/{key}")
+        with subprocess.Popen(rclone_command(endpoint, *words), stdin=subprocess.PIPE) as killed:
+            try:
+                eventually(lambda key=key: key in uploads())
+            finally:
+                killed.kill()
+    hubs.begin("north")
+    with dating_uploads(endpoint) as address:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", address if dated else endpoint)
+        done = call("backup", hubs.folder, "s3://pail/run", "--local", "--timeout-s=60")
+    assert done.returncode == 0, done.stderr
+    assert uploads() >= staying
+    assert ("a rule that aborts old uploads" in done.stderr) == (uploads() != staying)
+    with nullcontext() if dated else known_bug("rclone aborts only uploads that have a date"):
+        assert uploads() == staying
 
 
 @pytest.mark.parametrize("lacking", ["ENDPOINT_URL", "ACCESS_KEY_ID", "SECRET_ACCESS_KEY"])

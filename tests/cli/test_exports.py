@@ -16,7 +16,6 @@ import pytest
 from command import BIN, call, eventually, output, refusal
 from headwater_lab.running.ports import reserve_ports
 from hubs import Hubs
-from known_bug import known_bug
 from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
@@ -132,7 +131,7 @@ def test_first_weights_that_the_cluster_file_does_not_name_start_no_run(tmp_path
 
     with Hubs(tmp_path, regions=["north"]) as hubs:
         described(hubs.home("north") / FIRST, 7)
-        (hubs.folder / "model-files").mkdir()
+        (hubs.folder / "model-files").mkdir(exist_ok=True)
         (hubs.folder / "model-files/config.json").write_text("{}")
         hubs.serve_all()
         eventually(lambda: hubs.status("north").get("voting"))
@@ -205,12 +204,21 @@ def export_within_the_budget(hubs, *options):
 
 def test_an_export_from_another_regions_hub_keeps_to_its_budget(north_is_down, tmp_path):
     assert "With --region" in export_within_the_budget(north_is_down).stderr
-    output("export", north_is_down.home("north"), tmp_path / "out", "--region=east")
+    output("export", north_is_down.home("north"), tmp_path / "out", "--region=east", "--local")
 
 
-def test_an_export_that_names_a_far_region_keeps_to_its_budget(north_is_down):
-    with known_bug("only a backup's values are paced"):
-        export_within_the_budget(north_is_down, "--region=east")
+def test_an_export_that_names_a_far_region_keeps_to_its_budget(tmp_path):
+    with Hubs(tmp_path, "beat = 0.3", regions=["north", "east"]) as hubs:
+        hubs.serve_all()
+        hubs.site("oslo", "north", values=20_000)
+        hubs.advance("east")
+        output("drain", hubs.folder)
+        output("budget", hubs.folder, "--region=east", "--mbit-s=0.5")
+        hubs.give("east")
+        hubs.logs("east", "has a budget of 0.5 ")
+        began = time.monotonic()
+        output("export", hubs.home("north"), tmp_path / "out", "--region=east")
+        assert time.monotonic() - began > 0.9 * 20_000 * 32 / (0.5e6 / 4)
 
 
 @pytest.mark.parametrize(
@@ -260,7 +268,7 @@ def test_an_export_does_not_list_an_unsaved_buffer_as_missing(tmp_path):
 
 
 def bring(hubs, files):
-    (hubs.folder / "model-files").mkdir()
+    (hubs.folder / "model-files").mkdir(exist_ok=True)
     for name, text in files.items():
         (hubs.folder / "model-files" / name).write_text(text)
 

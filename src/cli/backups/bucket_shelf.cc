@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <cstdlib>
+#include <nlohmann/json.hpp>
 #include <sstream>
 
 #include "base/try.h"
@@ -11,6 +12,9 @@ namespace headwater {
 namespace {
 
 constexpr std::string_view kScheme = "s3://";
+constexpr std::uint64_t kChunkBytes = std::uint64_t{16} << 20;
+// An upload that is under way, or was killed, is listed as its file with this after the name.
+constexpr std::string_view kUpload = ".upload";
 
 // Empty if it isn't set.
 std::string Variable(const char* name) {
@@ -35,7 +39,11 @@ class BucketShelf final : public Shelf {
  public:
   BucketShelf(const std::string& place, Rclone rclone) : Shelf(place), rclone_(std::move(rclone)) {}
 
-  Result<bool> Claim() override { return false; }
+  void Pace(double bytes_per_s) override { bytes_per_s_ = bytes_per_s; }
+  Result<bool> Claim() override {
+    writes_ = true;
+    return false;
+  }
 
   // It comes first and tries only a few times, so that a wrong address or key shows soon.
   Result<Sizes> List(std::string_view folders) override {
@@ -54,6 +62,7 @@ class BucketShelf final : public Shelf {
     std::string name;
     for (std::uint64_t size = 0; std::getline((lines >> size).ignore(), name);)
       sizes.emplace(name, size);
+    if (writes_) AddUploads(folders, sizes);
     return sizes;
   }
 
@@ -74,12 +83,21 @@ class BucketShelf final : public Shelf {
 
   Status Stream(const std::string& name, std::uint64_t bytes,
                 const std::function<Status(const ByteSink&)>& fill) override {
-    Status filled;
-    const Status streamed = rclone_.Stream(Upload(name, bytes), [&](const ByteSink& send) {
-      return filled = fill([&](ByteView piece) { return About("write", name, send(piece)); });
-    });
-    HW_TRY(filled);
-    return About("write", name, streamed);
+    // rclone saves up its rate while it waits, so it starts only once it has a chunk to send. From
+    // then on, the next comes as fast as the last one leaves.
+    Bytes first;
+    std::optional<Rclone::Input> upload;
+    const auto begin = [&]() -> Status {
+      HW_TRY(upload.emplace(rclone_).Start(Upload(name, bytes)));
+      return upload->Send(std::exchange(first, {}));
+    };
+    HW_TRY(fill([&](ByteView piece) {
+      if (upload) return About("write", name, upload->Send(piece));
+      first.insert(first.end(), piece.begin(), piece.end());
+      return first.size() < kChunkBytes ? Status() : About("write", name, begin());
+    }));
+    if (!upload) HW_TRY(About("write", name, begin()));
+    return About("write", name, upload.value().Finish());
   }
 
   Status Put(const std::string& name, ByteView bytes) override {
@@ -87,7 +105,18 @@ class BucketShelf final : public Shelf {
   }
 
   Status Remove(const std::string& name) override {
-    return About("delete", name, rclone_.Run({"deletefile", Remote(name)}));
+    if (!name.ends_with(kUpload))
+      return About("delete", name, rclone_.Run({"deletefile", Remote(name)}));
+    const Path folder = Path(name).parent_path();
+    HW_TRY(About("abort", name,
+                 rclone_.Run({"backend", "cleanup", "--option=max-age=0s", Remote(folder)})));
+    Sizes left;
+    AddUploads(folder.string(), left);
+    if (!left.contains(name)) return {};
+    return About("abort", name,
+                 Error{ErrorCode::kIo,
+                       "rclone has left it, as it does if the storage doesn't date its uploads. "
+                       "Give the bucket a rule that aborts old uploads"});
   }
 
  private:
@@ -95,10 +124,35 @@ class BucketShelf final : public Shelf {
     return ":s3:" + PathOf(name).substr(kScheme.size());
   }
 
+  // Not every storage or key can list them, and a backup doesn't depend on it.
+  void AddUploads(std::string_view folders, Sizes& sizes) const {
+    std::string text;
+    const Status listed =
+        rclone_.Read({"backend", "list-multipart-uploads", "--low-level-retries=3", Remote("")},
+                     [&](ByteView piece) {
+                       text += TextOf(piece);
+                       return Status();
+                     });
+    const auto buckets = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+    if (!listed.ok() || !buckets.is_object()) return;
+    const std::string own = PathOf(std::string(folders));
+    for (const auto& [bucket, uploads] : buckets.items()) {
+      for (const nlohmann::json& upload : uploads) {
+        const auto key = upload.find("Key");
+        if (key == upload.end() || !key->is_string()) continue;
+        const std::string path = fmt::format("{}{}/{}", kScheme, bucket, key->get<std::string>());
+        if (path.starts_with(own))
+          sizes.emplace(path.substr(own.size() - folders.size()).append(kUpload), 0);
+      }
+    }
+  }
+
   // Only an upload in chunks has a checksum for each, and sends one again if it fails.
   [[nodiscard]] Rclone::Words Upload(const std::string& name, std::uint64_t bytes) const {
-    return {"rcat", fmt::format("--size={}", bytes), "--s3-upload-cutoff=0", "--s3-chunk-size=16M",
-            Remote(name)};
+    Rclone::Words words{"rcat", fmt::format("--size={}", bytes), "--s3-upload-cutoff=0",
+                        fmt::format("--s3-chunk-size={}B", kChunkBytes), Remote(name)};
+    if (bytes_per_s_ > 0) words.push_back(fmt::format("--bwlimit={:.0f}B:off", bytes_per_s_));
+    return words;
   }
 
   Status About(std::string_view verb, const std::string& name, const Status& status) const {
@@ -111,6 +165,8 @@ class BucketShelf final : public Shelf {
   }
 
   Rclone rclone_;
+  double bytes_per_s_ = 0;
+  bool writes_ = false;
 };
 
 }  // namespace

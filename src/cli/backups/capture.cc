@@ -7,7 +7,8 @@
 
 #include "base/convert.h"
 #include "base/try.h"
-#include "cli/models/companion_files.h"
+#include "cli/backups/inheritance.h"
+#include "cli/backups/model_files.h"
 #include "client/reader/striped_read.h"
 #include "data/positions.h"
 
@@ -90,7 +91,7 @@ class PartWriter final : public ValueTaker {
 };
 
 // Adds `parts` and `shards` to the record.
-Status WriteParts(const HeldVersion& version, bool on_budget, Shelf& shelf, const Path& folder,
+Status WriteParts(const HeldVersion& version, Shelf& shelf, const Path& folder,
                   proto::Backup& record) {
   const Result<Layout> layout = Layout::Of(version.tensors());
   HW_TRY(layout);
@@ -102,7 +103,6 @@ Status WriteParts(const HeldVersion& version, bool on_budget, Shelf& shelf, cons
     pull.set_stripe(stripe);
     pull.set_version(version.version().number);
     pull.set_momentum(true);
-    pull.set_on_budget(on_budget);
     PartWriter part(*layout, stripe, read.stripes(), failed);
     Status written = part.Write(read, pull, shelf, folder / PartFile(stripe));
     if (!written.ok() && !failed.exchange(true)) first_failure = std::move(written);
@@ -118,27 +118,7 @@ Status WriteParts(const HeldVersion& version, bool on_budget, Shelf& shelf, cons
   return first_failure;
 }
 
-Status AddFiles(const ClusterFolder& cluster, proto::Backup& record) {
-  // Without first weights, they are an earlier run's.
-  if (cluster.config.first_weights.empty()) return {};
-  const Result<CompanionFiles> files = ReadCompanionFiles(cluster.dir / kModelFilesFolder);
-  HW_TRY(files);
-  for (const auto& [name, content] : *files) {
-    proto::Backup::File& file = *record.add_model_files();
-    file.set_name(name);
-    file.set_content(TextOf(content));
-  }
-  return {};
-}
-
-}  // namespace
-
-Result<Digest> AskHistory(HubChannel& hub) {
-  const Result<std::string> first = AskEntry(hub, 1);
-  HW_TRY(first);
-  return DigestOf(AsBytes(*first));
-}
-
+// What a new run takes over from that version, but for the quarantines.
 Result<proto::Manifest> AskStart(HubChannel& hub, const ClusterConfig& config,
                                  const HeldVersion& version, Statement& books) {
   const Result<std::uint64_t> index = AskIndexOf(hub, version.version().number);
@@ -173,10 +153,6 @@ Result<proto::Manifest> AskStart(HubChannel& hub, const ClusterConfig& config,
   HW_TRY(history);
   proto::Legacy& legacy = *start.mutable_legacy();
   books.Bequeath(config, legacy);
-  // An operator shuts a member out after the last good version, which is the one to go on from.
-  Statement today = books;
-  HW_TRY(today.ReadOn(hub));
-  today.BequeathQuarantines(config, legacy);
   legacy.set_run(config.run);
   question.set_model_of(version.version().number);
   const auto model = hub.Ask(question, Answer::kModel);
@@ -190,19 +166,48 @@ Result<proto::Manifest> AskStart(HubChannel& hub, const ClusterConfig& config,
   return start;
 }
 
-Result<proto::Backup> DraftRecord(const HeldVersion& version, proto::Manifest start,
-                                  const ClusterFolder& cluster) {
+}  // namespace
+
+Result<Digest> AskHistory(HubChannel& hub) {
+  const Result<std::string> first = AskEntry(hub, 1);
+  HW_TRY(first);
+  return DigestOf(AsBytes(*first));
+}
+
+Result<proto::Backup> DraftRecord(HubChannel& hub, const ClusterFolder& cluster,
+                                  const HeldVersion& version, Statement& books) {
+  // The folder's own cluster file may be from before a change.
+  Question question;
+  question.mutable_access();
+  const auto access = hub.Ask(question, Answer::kAccess);
+  HW_TRY(access);
+  const auto config = ParseClusterConfig(access->access().cluster_file(), "the hub's cluster file");
+  HW_TRY(config);
+  Result<proto::Manifest> start = AskStart(hub, *config, version, books);
+  HW_TRY(start);
   proto::Backup record;
-  *record.mutable_start() = std::move(start);
-  record.mutable_start()->mutable_legacy()->mutable_version()->set_number(version.version().number);
+  *record.mutable_start() = *std::move(start);
+  proto::Legacy& legacy = *record.mutable_start()->mutable_legacy();
+  legacy.mutable_version()->set_number(version.version().number);
+  // An operator shuts a member out after the last good version, which is the one to go on from.
+  question.mutable_find();
+  const auto found = hub.Ask(question, Answer::kFindings);
+  HW_TRY(found);
+  Statement today = books;
+  // On a thin link, the ledger may grow faster than it is read.
+  HW_TRY(today.ReadOn(hub, found->findings().ledger_size()));
+  today.BequeathQuarantines(*config, legacy);
+  record.set_ledger_size(today.entries());
+  record.set_cluster_file(TextWithVoters(*config, today.voters()));
+  record.set_revocations(access->access().revocations());
   *record.mutable_model() = ToProto(version.tensors());
-  HW_TRY(AddFiles(cluster, record));
+  HW_TRY(AddModelFiles(cluster, hub, record));
   return record;
 }
 
-Result<Backup> WriteBackup(const HeldVersion& version, bool on_budget, proto::Backup record,
-                           Shelf& shelf, const Path& folder) {
-  HW_TRY(WriteParts(version, on_budget, shelf, folder, record));
+Result<Backup> WriteBackup(const HeldVersion& version, proto::Backup record, Shelf& shelf,
+                           const Path& folder) {
+  HW_TRY(WriteParts(version, shelf, folder, record));
   const Version written{version.version().number, VersionDigestOf(record)};
   if (written != version.version()) {
     return Error{ErrorCode::kCorrupt,

@@ -11,18 +11,13 @@ namespace headwater {
 // The digest of the ledger's first entry, which tells runs apart.
 Result<Digest> AskHistory(HubChannel& hub);
 
-// What a new run takes over from that version, but for the version's digest. `books` has read the
-// same run's ledger or nothing, and is brought up to the version.
-Result<proto::Manifest> AskStart(HubChannel& hub, const ClusterConfig& config,
-                                 const HeldVersion& version, Statement& books);
-
-// All of a backup's record that is known before its values are read, but for the hub's
-// cluster file and revocations.
-Result<proto::Backup> DraftRecord(const HeldVersion& version, proto::Manifest start,
-                                  const ClusterFolder& cluster);
+// All of a backup's record that is known before its values are read. `books` has read the same
+// run's ledger or nothing, and is brought up to the version.
+Result<proto::Backup> DraftRecord(HubChannel& hub, const ClusterFolder& cluster,
+                                  const HeldVersion& version, Statement& books);
 
 // Writes the parts side by side, and then the record, of which it takes a draft.
-Result<Backup> WriteBackup(const HeldVersion& version, bool on_budget, proto::Backup record,
-                           Shelf& shelf, const Path& folder);
+Result<Backup> WriteBackup(const HeldVersion& version, proto::Backup record, Shelf& shelf,
+                           const Path& folder);
 
 }  // namespace headwater

@@ -7,8 +7,8 @@
 
 #include "base/convert.h"
 #include "base/try.h"
+#include "cli/backups/model_files.h"
 #include "cli/backups/series.h"
-#include "cli/models/companion_files.h"
 
 namespace headwater {
 namespace {
@@ -65,7 +65,8 @@ Result<FirstStripe> ReadStripe(const Path& copy, const ClusterConfig& config, St
 
 }  // namespace
 
-Status KeepFirstBackup(const ClusterFolder& cluster, const ShelvedBackup& backup) {
+Status KeepFirstBackup(const ClusterFolder& cluster, const ShelvedBackup& backup,
+                       const std::optional<ClusterFolder>& earlier) {
   HW_TRY(backup->layout.FitsStripes(cluster.config.stripes));
   HW_TRY(backup.CheckSizes());
   const Path copy = cluster.dir / kFirstBackupFolder;
@@ -75,10 +76,7 @@ Status KeepFirstBackup(const ClusterFolder& cluster, const ShelvedBackup& backup
     if (!made.empty()) std::filesystem::remove_all(made, ignored);
     return copied.error();
   }
-  CompanionFiles files;
-  for (const proto::Backup::File& file : backup->record.model_files())
-    files[file.name()] = CopyBytes(AsBytes(file.content()));
-  HW_TRY(AddCompanionFiles(files, cluster.dir / kModelFilesFolder));
+  HW_TRY(KeepModelFiles(cluster, backup->record, earlier));
 
   const proto::Legacy& legacy = backup->legacy();
   fmt::print("version 0 will be version {} of run {:?}, at step {}, from {}\n",

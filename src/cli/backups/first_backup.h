@@ -11,7 +11,8 @@ namespace headwater {
 inline constexpr std::string_view kFirstBackupFolder = "first-backup";
 
 // Copies the backup, and checks all of it. A failure leaves no copy.
-Status KeepFirstBackup(const ClusterFolder& cluster, const ShelvedBackup& backup);
+Status KeepFirstBackup(const ClusterFolder& cluster, const ShelvedBackup& backup,
+                       const std::optional<ClusterFolder>& earlier = {});
 
 // Empty if the folder has no copy.
 GivenWeights FindFirstBackup(const ClusterFolder& cluster);

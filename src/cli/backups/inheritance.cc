@@ -94,6 +94,23 @@ Result<std::string> WithRevocations(const std::string& revocations, std::string 
                "--credentials-from, and issue new credentials"};
 }
 
+std::string TextWithVoters(const ClusterConfig& config, const Voters& voters) {
+  std::string text = config.text;
+  for (RegionId id = 0; voters.changes > 0 && id < config.regions.size(); ++id) {
+    if (config.regions[id].replica != voters.has(id))
+      text = WithRegionKey(std::move(text), id, "replica", voters.has(id) ? "true" : "false");
+  }
+  return text;
+}
+
+ClusterConfig WithVotesOf(const ClusterConfig& backups, ClusterConfig config) {
+  for (RegionConfig& region : config.regions) {
+    if (const RegionConfig* same = RegionNamed(backups, region.name))
+      region.replica = same->replica;
+  }
+  return config;
+}
+
 std::vector<std::string> OtherSettings(const ClusterConfig& earlier, const ClusterConfig& config) {
   const std::vector<StartKey> before = StartKeys(earlier);
   const std::vector<StartKey> now = StartKeys(config);

@@ -21,4 +21,8 @@ Result<std::string> WithRevocations(const std::string& revocations, std::string 
 // The settings that differ, in words.
 std::vector<std::string> OtherSettings(const ClusterConfig& earlier, const ClusterConfig& config);
 
+// A cluster file names the voters that its run began with. A backup's names those that it came to.
+std::string TextWithVoters(const ClusterConfig& config, const Voters& voters);
+ClusterConfig WithVotesOf(const ClusterConfig& backups, ClusterConfig config);
+
 }  // namespace headwater

@@ -165,13 +165,18 @@ Status Rclone::Read(const Words& words, const ByteSink& take) const {
   return process.Finish();
 }
 
-Status Rclone::Stream(const Words& words,
-                      const std::function<Status(const ByteSink&)>& fill) const {
-  Process process(environment_);
-  HW_TRY(process.StartWithSocket(words, STDIN_FILENO));
-  HW_TRY(fill(std::bind_front(&Process::Send, &process)));
-  return process.Finish();
+Rclone::Input::Input(const Rclone& rclone)
+    : process_(std::make_unique<Process>(rclone.environment_)) {}
+
+Rclone::Input::~Input() = default;
+
+Status Rclone::Input::Start(const Words& words) {
+  return process_->StartWithSocket(words, STDIN_FILENO);
 }
+
+Status Rclone::Input::Send(ByteView bytes) { return process_->Send(bytes); }
+
+Status Rclone::Input::Finish() { return process_->Finish(); }
 
 Status Rclone::Run(const Words& words, ByteView input) const {
   const Descriptor file(::memfd_create("input", MFD_CLOEXEC));

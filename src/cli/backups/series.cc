@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <google/protobuf/util/message_differencer.h>
 
 #include <regex>
 
@@ -92,6 +93,30 @@ Status Series::CheckIsOf(const Digest& history) const {
         fmt::format("{} has the backups of another run, named {:?}. Each run needs a target "
                     "of its own, also one that began from a backup",
                     shelf_->PathOf(""), (*backup)->legacy().run())};
+  }
+  return {};
+}
+
+Status Series::CheckHasNoLater(const proto::Backup& draft) const {
+  const auto orders = [](const proto::Backup& record) {
+    proto::Manifest only;
+    *only.mutable_data() = record.start().data();
+    *only.mutable_legacy()->mutable_quarantines() = record.start().legacy().quarantines();
+    return only;
+  };
+  for (const Folder& folder : folders_) {
+    if (!folder.finished || folder.version != draft.start().legacy().version().number()) continue;
+    const Result<ShelvedBackup> backup = ShelvedBackup::Open(*shelf_, sizes_, folder.name);
+    if (!backup.ok() || !backup->CheckSizes().ok() ||
+        (*backup)->record.ledger_size() <= draft.ledger_size() ||
+        google::protobuf::util::MessageDifferencer::Equals(orders((*backup)->record),
+                                                           orders(draft))) {
+      continue;
+    }
+    return Error{ErrorCode::kRefused,
+                 fmt::format("{} has this version already, with later bars or quarantines than "
+                             "this hub knows of. Use that backup, or name another target",
+                             backup->path())};
   }
   return {};
 }

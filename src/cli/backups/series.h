@@ -23,6 +23,9 @@ class Series {
 
   // Fails if the shelf has the backups of another run.
   [[nodiscard]] Status CheckIsOf(const Digest& history) const;
+  // Fails if it has that version with other bars or quarantines, from a longer ledger. The new
+  // backup would pass for the newer one.
+  [[nodiscard]] Status CheckHasNoLater(const proto::Backup& draft) const;
   [[nodiscard]] Status CheckIsWhole(const std::string& folder) const;
   [[nodiscard]] Status Remove(const std::string& folder) const;
   // The backups that were begun before that time, and never finished.

@@ -27,6 +27,8 @@ class Shelf {
 
   virtual ~Shelf() = default;
 
+  // For a shelf that sends on in bursts of its own: each file is to leave at this rate.
+  virtual void Pace(double /*bytes_per_s*/) {}
   // Comes before any write. Returns whether no other process can write until the shelf is closed.
   virtual Result<bool> Claim() = 0;
   // The files at the top, and those in the folders whose names begin with `folders`.

@@ -11,7 +11,9 @@
 #include "cli/backups/capture.h"
 #include "cli/backups/series.h"
 #include "cli/commands/commands.h"
+#include "cli/hub_finder.h"
 #include "cli/source_finder.h"
+#include "hub/reader_budget.h"
 
 namespace headwater {
 namespace {
@@ -26,7 +28,6 @@ struct Arguments : SourceArguments {
   std::string every;
   bool repeats = false;
   std::optional<std::uint32_t> keep;
-  bool local = false;
 };
 
 Result<Duration> PeriodOf(std::string_view text) {
@@ -66,6 +67,7 @@ class Archivist {
   struct Taken {
     std::unique_ptr<HeldVersion> version;
     proto::Backup draft;
+    double upload_bytes_per_s = 0;  // What the budget leaves for each part.
   };
 
   Status BackUpOnce() {
@@ -74,42 +76,50 @@ class Archivist {
     HW_TRY(cluster);
     const auto shelf = Shelf::Open(arguments_.target);
     HW_TRY(shelf);
-    const auto source = FindSource(*cluster, arguments_);
+    auto source = FindSource(*cluster, arguments_);
     HW_TRY(source);
+    source->manner.on_budget = !arguments_.local;
     auto taken = Persist(timeout_, [&] { return Take(*cluster, *source); });
     HW_TRY(taken);
     // Bars and settings can change without a new version.
+    if (newest_) newest_->set_ledger_size(taken->draft.ledger_size());
     if (newest_ && google::protobuf::util::MessageDifferencer::Equals(taken->draft, *newest_))
       return {};
+    if (!arguments_.local) (*shelf)->Pace(taken->upload_bytes_per_s);
     return Write(*std::move(taken), **shelf);
   }
 
   Result<Taken> Take(const ClusterFolder& cluster, const Source& source) {
-    const auto reader = cluster.Connect(source.region, arguments_.timeout_s, source.allow_old);
+    const auto reader = cluster.Connect(source.region, arguments_.timeout_s, source.manner);
     HW_TRY(reader);
     auto version = (*reader)->Hold(arguments_.version);
     if (!version.ok()) return arguments_.Explain(version.error());
     HW_TRY(source.Admits((*version)->version()));
     const auto hub = source.Dial(cluster, timeout_);
     HW_TRY(hub);
+    // Only the values go on to the target.
+    if (source.is_near) (*hub)->set_manner({.allow_old = arguments_.allow_old});
     const Result<Digest> history = AskHistory(**hub);
     HW_TRY(history);
     if (std::exchange(history_, *history) != *history) books_ = Statement();
-    // The folder's own cluster file may be from before a change.
-    proto::Question question;
-    question.mutable_access();
-    const auto access = (*hub)->Ask(question, proto::Answer::kAccess);
-    HW_TRY(access);
-    const auto config =
-        ParseClusterConfig(access->access().cluster_file(), "the hub's cluster file");
-    HW_TRY(config);
-    auto start = AskStart(**hub, *config, **version, books_);
-    HW_TRY(start);
-    auto draft = DraftRecord(**version, *std::move(start), cluster);
+    // Any hub has the same version, but one that is cut off may lack later bars and quarantines.
+    if (!arguments_.allow_old) {
+      if (const auto current = AskAcknowledged(**hub, timeout_); !current.ok()) {
+        return Error{
+            current.error().code,
+            fmt::format("{}. It may lack the newest bars and quarantines; check `headwater "
+                        "status`, or pass --allow-old",
+                        current.error().message)};
+      }
+    }
+    auto draft = DraftRecord(**hub, cluster, **version, books_);
     HW_TRY(draft);
-    draft->set_cluster_file(config->text);
-    draft->set_revocations(access->access().revocations());
-    return Taken{*std::move(version), *std::move(draft)};
+    const auto config = ParseClusterConfig(draft->cluster_file(), "the hub's cluster file");
+    HW_TRY(config);
+    const RegionConfig& region =
+        config->regions[std::min<std::size_t>(source.region, config->regions.size() - 1)];
+    return Taken{*std::move(version), *std::move(draft),
+                 ReaderBudget::RateOn(region.budget_mbit_s * 1e6 / 8 / config->stripes)};
   }
 
   Status Write(Taken taken, Shelf& shelf) {
@@ -119,14 +129,14 @@ class Archivist {
     const Result<Series> before = Series::List(shelf);
     HW_TRY(before);
     HW_TRY(before->CheckIsOf(history_));
+    if (arguments_.allow_old) HW_TRY(before->CheckHasNoLater(taken.draft));
     // They go first, since the new backup may need their room.
     for (const std::string& left :
          before->Abandoned(*alone ? WallNow() : WallNow() - kLongestBackup))
       Tidy(*before, left);
 
     const std::string folder = BackupFolderName(taken.version->version().number, WallNow());
-    const Result<Backup> backup =
-        WriteBackup(*taken.version, !arguments_.local, taken.draft, shelf, folder);
+    const Result<Backup> backup = WriteBackup(*taken.version, taken.draft, shelf, folder);
     taken.version.reset();
     const Result<Series> after = Series::List(shelf);
     if (!backup.ok() && after.ok()) Tidy(*after, folder);
@@ -135,6 +145,13 @@ class Archivist {
     if (Status whole = after->CheckIsWhole(folder); !whole.ok()) {
       Tidy(*after, folder);
       return whole;
+    }
+    if (taken.draft.lacks_model_files() && !newest_) {
+      fmt::print(
+          stderr,
+          "warning: the backup lacks the model's configuration and tokenizer. If the run has "
+          "any, copy its folder {} to {} or to the hub's machines\n",
+          kModelFilesFolder, arguments_.dir);
     }
     newest_ = std::move(taken.draft);
     const Version version = FromProto(backup->legacy().version());

@@ -104,7 +104,7 @@ Status RunExport(const Arguments& arguments) {
   HW_TRY(source);
   const auto late = AskLateConstants(*cluster, *source, FromSeconds(arguments.timeout_s));
   HW_TRY(late);
-  const auto reader = cluster->Connect(source->region, arguments.timeout_s, source->allow_old);
+  const auto reader = cluster->Connect(source->region, arguments.timeout_s, source->manner);
   HW_TRY(reader);
   ExportOptions options{cluster->config.run, *dtype, arguments.repeat_tied};
   const auto write = [&](const Model& model, const ModelStream& stream) -> Status {
@@ -147,6 +147,8 @@ void AddExport(CommandLine& line) {
       .Between(0, 1e6)
       .ShowDefault()
       .Notes(arguments.sharded);
+  command.Add("--local", &arguments.local,
+              "This machine is in the hub's region, whatever its credentials say");
   command.Add("--repeat-tied", &arguments.repeat_tied,
               "Write a tied tensor under each name, for a strict load_state_dict");
 }

@@ -120,6 +120,8 @@ Result<std::string> KeepFirstWeights(const ClusterFolder& cluster, const Path& f
   // An earlier --from may have left another model's.
   std::error_code ignored;
   std::filesystem::remove_all(cluster.dir / kModelFilesFolder, ignored);
+  // An empty folder tells a backup that there are none.
+  HW_TRY(MakeFolders(FileSystem::Real(), cluster.dir / kModelFilesFolder));
   HW_TRY(AddCompanionFiles(*companions, cluster.dir / kModelFilesFolder));
   return WithTopKey(*before, "first_weights", fmt::format("{:?}", digest->Hex()));
 }
@@ -186,13 +188,16 @@ Status InitFromBackup(InitArguments arguments) {
   HW_TRY(text);
   cluster = Plan(arguments, *text);
   HW_TRY(cluster);
-  if (const Status kept = KeepFirstBackup(*cluster, *backup); !kept.ok())
+  if (const Status kept = KeepFirstBackup(*cluster, *backup, earlier); !kept.ok())
     return series->OfferOlder(kept.error());
   const auto others = OtherSettings((*backup)->config, cluster->config);
   NoteOtherSettings(others, cluster->dir / kFirstBackupFolder);
   // The backup has one hub's file, which may lack a change to another region.
-  if (earlier && OtherSettings(earlier->config, cluster->config) != others)
-    NoteOtherSettings(OtherSettings(earlier->config, cluster->config), earlier->dir);
+  if (earlier) {
+    const auto by_folder =
+        OtherSettings(WithVotesOf((*backup)->config, earlier->config), cluster->config);
+    if (by_folder != others) NoteOtherSettings(by_folder, earlier->dir);
+  }
   if (earlier && (*backup)->record.revocations().empty()) {
     fmt::print(
         "note: the backup lists no revocations, and one of 0.3.0 never does. If {} is an old copy, "

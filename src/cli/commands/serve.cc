@@ -12,6 +12,7 @@
 #include "base/digest.h"
 #include "base/try.h"
 #include "cli/backups/first_backup.h"
+#include "cli/backups/model_files.h"
 #include "cli/cluster_folder.h"
 #include "cli/commands/commands.h"
 #include "cli/disks/kept_text.h"
@@ -191,7 +192,8 @@ Result<HubOptions> OptionsFor(const MachineArguments& arguments) {
       .restarts = std::max<std::uint64_t>(*formats, 1) - 1,
       .first_weights = cluster->config.backup.empty() ? WeightsOf(*first_model, cluster->config)
                                                       : FindFirstBackup(*cluster),
-      .fits = std::bind_front(MayBegin, *first_model, cluster->config)};
+      .fits = std::bind_front(MayBegin, *first_model, cluster->config),
+      .model_files = std::bind_front(PackModelFiles, cluster->dir)};
 }
 
 // Each site's rank and each reader takes a descriptor, and the usual soft limit is 1,024.

@@ -67,7 +67,8 @@ Result<Answer> HubChannel::Ask(const proto::Question& question, Answer::KindCase
 
 Status HubChannel::Exchange(proto::Question question, Answer& answer) {
   question.set_origin(origin_);
-  question.set_allow_old(allow_old_);
+  question.set_allow_old(manner_.allow_old);
+  question.set_on_budget(manner_.on_budget);
   Status status = channel_.Write(question);
   if (status.ok()) status = channel_.Read(answer, body_);
   if (!status.ok()) return Lost(status.error());

@@ -5,6 +5,7 @@
 
 #include "client/dial/hub_dialer.h"
 #include "client/reader/blocking_channel.h"
+#include "client/reader/manner.h"
 #include "client/reader/model_builder.h"
 #include "proto/reader.pb.h"
 
@@ -32,8 +33,9 @@ class HubChannel {
   // Closes the connection, as the hub has sent `what`.
   Error Broken(std::string_view what);
   void Close() { channel_.Close(); }
-  // As in proto::Question.
-  void set_allow_old(bool allowed) { allow_old_ = allowed; }
+  void set_allow_old(bool allowed) { manner_.allow_old = allowed; }
+  void set_manner(const Manner& manner) { manner_ = manner; }
+  [[nodiscard]] const Manner& manner() const { return manner_; }
   // As in BlockingChannel.
   void GiveUpIf(std::function<bool()> give_up) { channel_.GiveUpIf(std::move(give_up)); }
   void Learn(const google::protobuf::RepeatedPtrField<std::string>& addresses);
@@ -55,7 +57,7 @@ class HubChannel {
   BlockingChannel channel_;
   HubDialer dialer_;
   std::uint64_t origin_;
-  bool allow_old_ = false;
+  Manner manner_;
   std::string address_;
   Bytes body_;
 };

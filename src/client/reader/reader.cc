@@ -105,8 +105,8 @@ class HubReader final : public Reader {
   HubReader(TlsContext tls, AddressBook addresses, Duration timeout)
       : tls_(std::move(tls)), timeout_(timeout), head_(tls_, std::move(addresses), timeout) {}
 
-  Status Connect(bool allow_old) {
-    head_.set_allow_old(allow_old);
+  Status Connect(const Manner& manner) {
+    head_.set_manner(manner);
     return head_.Connect();
   }
 
@@ -361,11 +361,12 @@ Result<std::unique_ptr<Reader>> Reader::Open(HubAddress hub, std::chrono::millis
 }
 
 Result<std::unique_ptr<Reader>> OpenReader(TlsContext tls, const std::string& address,
-                                           std::chrono::milliseconds timeout, bool allow_old) {
+                                           std::chrono::milliseconds timeout,
+                                           const Manner& manner) {
   auto addresses = AddressBook::Parse(address);
   HW_TRY(addresses);
   auto reader = std::make_unique<HubReader>(std::move(tls), *std::move(addresses), timeout);
-  HW_TRY(reader->Connect(allow_old));
+  HW_TRY(reader->Connect(manner));
   return std::unique_ptr<Reader>(std::move(reader));
 }
 

@@ -33,6 +33,7 @@ StripeFinder::StripeFinder(TlsContext tls, const HubChannel& head, std::vector<A
                            Duration timeout)
     : tls_(std::move(tls)),
       origin_(head.origin()),
+      manner_(head.manner()),
       stripes_(static_cast<std::uint32_t>(ways.size())),
       timeout_(timeout),
       machines_(head.addresses()),
@@ -70,6 +71,7 @@ bool StripeChannel::Follow() {
   if (way.address(0) == address_) return false;
   address_ = way.address(0);
   hub_ = std::make_unique<HubChannel>(finder_->tls(), std::move(way), timeout_, finder_->origin());
+  hub_->set_manner(finder_->manner());
   // A machine that has lost its power is only silent. By the timeout, the spare may have let go of
   // the version.
   hub_->GiveUpIf([finder = finder_, stripe = stripe_, address = address_] {

@@ -27,10 +27,12 @@ class StripeFinder {
   [[nodiscard]] std::uint32_t stripes() const { return stripes_; }
   [[nodiscard]] const TlsContext& tls() const { return tls_; }
   [[nodiscard]] std::uint64_t origin() const { return origin_; }
+  [[nodiscard]] const Manner& manner() const { return manner_; }
 
  private:
   const TlsContext tls_;
   const std::uint64_t origin_;
+  const Manner manner_;
   const std::uint32_t stripes_;
   const Duration timeout_;
 

@@ -447,6 +447,7 @@ std::optional<proto::Manifest> Coordinator::NextManifest(Instant now) {
   for (RegionId region = 0; region < roster_.size(); ++region) {
     if (roster_.gone(region) && DeltasInCuts(region) == 0) AddClosure(region, ledger_, manifest);
   }
+  InheritLateQuarantines(config_, ledger_, manifest);
   for (const RegionId region : roster_.live_regions()) {
     AddConstants(roster_.report(region), ledger_, manifest);
     AddQuarantines(roster_.report(region), ledger_, manifest);

@@ -174,6 +174,22 @@ void InheritQuarantines(const ClusterConfig& config, proto::Manifest& first) {
   }
 }
 
+void InheritLateQuarantines(const ClusterConfig& config, const Ledger& ledger,
+                            proto::Manifest& manifest) {
+  for (const proto::Grant& grant : manifest.grants()) {
+    if (grant.incarnation() != 1 || !ledger.version()) continue;
+    const proto::Manifest first = ledger.at(ledger.IndexOf(0));
+    if (std::ranges::count(first.quarantines(), grant.region(), &proto::Quarantine::region) > 0)
+      continue;
+    for (const proto::Legacy::Member& member : first.legacy().quarantines()) {
+      if (member.region() == config.regions[grant.region()].name &&
+          ledger.quarantines().At(grant.region(), member.site()) == proto::Quarantine::NONE) {
+        *manifest.add_quarantines() = MakeQuarantine(grant.region(), member.site(), member.state());
+      }
+    }
+  }
+}
+
 void AddClosure(RegionId region, const Ledger& ledger, proto::Manifest& manifest) {
   const RegionStanding standing = ledger.standing(region);
   if (standing.nonce == 0) return;

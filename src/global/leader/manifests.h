@@ -37,6 +37,9 @@ void AddDrains(const proto::Report& report, const HubRoster& roster, const Ledge
 
 // Gives version 0 of a run from a backup the quarantines of the regions that it still has.
 void InheritQuarantines(const ClusterConfig& config, proto::Manifest& first);
+// Gives those of a region that was added later to the manifest with its first grant.
+void InheritLateQuarantines(const ClusterConfig& config, const Ledger& ledger,
+                            proto::Manifest& manifest);
 
 // Grants the next incarnation to no process, unless that was done. Every delta of the region then
 // has a verdict.

@@ -55,6 +55,8 @@ class HubView {
     return Manifests(first_index, most, Disk::kRecovered);
   }
   virtual Result<proto::LedgerFindings> Find(const proto::LedgerQuery& query, Disk disk) = 0;
+  // As in HubOptions.
+  virtual Result<std::string> ModelFiles() { return CannotAnswerYet("it is starting"); }
   // Also before it has recovered.
   virtual Result<proto::Answer::Rest> Rest(const proto::Question::Rest& question) = 0;
   // As Agreement::Vouch, so only before it has recovered.

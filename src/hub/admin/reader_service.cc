@@ -16,7 +16,7 @@ constexpr Duration kPatience = std::chrono::seconds(30);
 constexpr std::size_t kValueFrameBytes = std::size_t{256} << 10;
 constexpr std::size_t kMaxQuestionBytes = 4096;
 constexpr std::uint32_t kMaxEntries = 1024;
-constexpr std::size_t kMaxEntryBytes = std::size_t{1} << 20;
+constexpr std::size_t kMaxAnswerBytes = std::size_t{1} << 20;
 
 void CloseSoon(const std::shared_ptr<Channel>& channel) {
   asio::post(channel->executor(), [channel] { channel->Close(); });
@@ -97,6 +97,15 @@ class Conversation {
     return Send(answer.ok() ? *answer : FailureOf(answer.error()));
   }
 
+  Status SendLarge(const Result<proto::Answer>& answer) {
+    if (on_budget_ && answer.ok()) stripe_.Charge(answer->ByteSizeLong());
+    return Send(answer);
+  }
+
+  [[nodiscard]] std::size_t MostAtOnce() const {
+    return on_budget_ ? std::min(kMaxAnswerBytes, stripe_.MostAtOnce()) : kMaxAnswerBytes;
+  }
+
   // Other stripes give only values, which the reader checks against a digest from the head.
   Status CheckRun(std::uint64_t expected, bool only_looks) {
     if (expected == 0 || hub_ == nullptr) return {};
@@ -115,6 +124,7 @@ class Conversation {
       return Send(FailureOf(known.error()));
     if (const Status same = CheckRun(question.origin(), only_looks); !same.ok())
       return Send(FailureOf(same.error()));
+    on_budget_ = question.on_budget();
     if (question.has_pull()) return SendPart(question.pull());
     if (question.has_hold()) return Send(Hold(question.hold()));
     if (hub_ == nullptr) return Send(Redirect());
@@ -137,7 +147,9 @@ class Conversation {
       case proto::Question::kQuarantines:
         return Send(Quarantine(question.quarantines()));
       case proto::Question::kEntries:
-        return Send(Entries(question.entries()));
+        return SendLarge(Entries(question.entries()));
+      case proto::Question::kModelFiles:
+        return SendLarge(ModelFiles(question.model_files()));
       case proto::Question::kLookup:
         return Send(Lookup(question.lookup()));
       case proto::Question::kStatus:
@@ -178,13 +190,26 @@ class Conversation {
     HW_TRY(manifests);
     proto::Answer answer;
     proto::Answer::Entries& entries = *answer.mutable_entries();
+    const std::size_t most_bytes = MostAtOnce();
     std::size_t bytes = 0;
     for (const std::string& manifest : *manifests) {
       bytes += manifest.size();
-      if (bytes > kMaxEntryBytes && entries.manifests_size() > 0) break;
+      if (bytes > most_bytes && entries.manifests_size() > 0) break;
       entries.add_manifests(manifest);
     }
-    entries.set_more(bytes > kMaxEntryBytes || manifests->size() == kMaxEntries);
+    entries.set_more(bytes > most_bytes || manifests->size() == kMaxEntries);
+    return answer;
+  }
+
+  Result<proto::Answer> ModelFiles(std::uint64_t from) {
+    if (from == 0 || model_files_.empty()) {
+      Result<std::string> packed = hub_->ModelFiles();
+      HW_TRY(packed);
+      model_files_ = *std::move(packed);
+    }
+    proto::Answer answer;
+    answer.set_model_files(model_files_.substr(std::min(from, model_files_.size()), MostAtOnce()));
+    if (answer.model_files().empty()) std::string().swap(model_files_);
     return answer;
   }
 
@@ -360,7 +385,10 @@ class Conversation {
     } else if (pull.stripe() != stripe_.stripe()) {
       status = Error{ErrorCode::kUnavailable, "the stripe has moved to another machine; try again"};
     } else {
-      status = stripe_.ReadValues(pull, std::bind_front(&Conversation::SendValues, this));
+      const StripeView::Sink send = std::bind_front(&Conversation::SendValues, this);
+      status = stripe_.ReadValues(pull, [&](ByteView values) {
+        return on_budget_ ? stripe_.SendOnBudget(values, send) : send(values);
+      });
     }
     --model_reads_;
     if (status.ok()) return {};
@@ -388,7 +416,9 @@ class Conversation {
   const ClusterConfig& config_;
   std::atomic<int>& model_reads_;
   StripeView::Held held_;
-  HubView::Disk disk_ = HubView::Disk::kRecovered;  // For the present question.
+  std::string model_files_;                         // While they are being sent.
+  HubView::Disk disk_ = HubView::Disk::kRecovered;  // These two are for the present question.
+  bool on_budget_ = false;
 };
 
 }  // namespace

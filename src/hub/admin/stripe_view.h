@@ -29,6 +29,11 @@ class StripeView {
   // Passes this stripe's values to `take`, in order. It stops at the first failure. That is
   // kNotFound if the hub no longer holds the version.
   virtual Status ReadValues(const proto::Question::Pull& pull, const Sink& take) = 0;
+
+  // These three are as in ReaderBudget. A process without a link has no budget.
+  virtual Status SendOnBudget(ByteView values, const Sink& send) { return send(values); }
+  [[nodiscard]] virtual std::size_t MostAtOnce() const { return SIZE_MAX; }
+  virtual void Charge(std::size_t /*bytes*/) {}
 };
 
 }  // namespace headwater
