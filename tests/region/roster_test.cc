@@ -53,6 +53,16 @@ TEST(Roster, APausedHubFirstReadsWhatCameMeanwhile) {
   EXPECT_THAT(roster.Silent(judged, AllRead), testing::ElementsAre(dead));
 }
 
+TEST(Roster, AHubThatIsOftenBusyStillRemovesASiteWithinT) {
+  for (Duration busy = 10ms; busy <= kSilence / 5; busy += 10ms) {
+    Roster roster(kSilence);
+    roster.Add(1, {.name = "dead"}, kStart);
+    Instant now = kStart;
+    while (now <= kStart + kSilence && roster.Silent(now, AllRead).empty()) now += busy;
+    ASSERT_LE(now, kStart + kSilence) << busy / 1ms << " ms between the hub's turns";
+  }
+}
+
 TEST(Roster, ASiteIsNotSilentWhileItsBytesLieUnread) {
   Roster roster(kSilence);
   roster.Add(1, {.name = "alive"}, kStart);

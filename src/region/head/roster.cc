@@ -108,12 +108,13 @@ void Roster::Disconnect(ConnectionId connection) {
 
 std::vector<SiteId> Roster::Silent(Instant now,
                                    const std::function<bool(ConnectionId)>& has_unread) {
-  if (!clock_) clock_.emplace(now, silence_ / 12);
-  clock_->Advance(now);
-  std::vector<SiteId> silent;
-  // P5 is promised in real time, so a pause only puts the judgement off.
-  if (clock_->just_woke() || now < none_silent_before_) return silent;
   const Duration limit = silence_ * 4 / 5;
+  // P5 is promised in real time, so a pause only puts the judgement off. A gap that T has room for
+  // is no pause, or a busy hub would never judge.
+  if (now - std::exchange(called_at_, now).value_or(now) > silence_ - limit)
+    none_silent_before_ = std::max(none_silent_before_, now + silence_ / 12);
+  std::vector<SiteId> silent;
+  if (now < none_silent_before_) return silent;
   none_silent_before_ = now + limit;
   for (const auto& [id, site] : sites_) {
     const bool is_silent = std::ranges::any_of(site.ranks, [&](const auto& entry) {

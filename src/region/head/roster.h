@@ -7,7 +7,6 @@
 #include <string>
 #include <vector>
 
-#include "base/awake_clock.h"
 #include "region/applicant.h"
 
 namespace headwater::regional {
@@ -74,8 +73,8 @@ class Roster {
   // Lets a finished rank go while the others stay.
   void Disconnect(ConnectionId connection);
 
-  // The sites with a rank that has been silent for 0.8 T. Call it at least every tick(): a longer
-  // gap means that this hub didn't run, and it then waits for unread messages before it judges.
+  // The sites with a rank that has been silent for 0.8 T. Call it every tick(): a gap of over
+  // 0.2 T means that this hub didn't run, and it then waits for unread messages before it judges.
   // Nor is a rank silent while `has_unread` says that the hub is behind with its connection.
   std::vector<SiteId> Silent(Instant now, const std::function<bool(ConnectionId)>& has_unread);
   [[nodiscard]] Duration tick() const { return silence_ / 50; }
@@ -93,7 +92,7 @@ class Roster {
   std::map<std::string, SiteId> names_;
   std::map<ConnectionId, Place> places_;
   Instant none_silent_before_ = Instant::min();  // Spares Silent a pass over all ranks.
-  std::optional<AwakeClock> clock_;              // From the first call of Silent.
+  std::optional<Instant> called_at_;             // The last call of Silent.
 };
 
 }  // namespace headwater::regional
