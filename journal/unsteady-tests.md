@@ -56,3 +56,20 @@ The test now trains until version 80, and allows 1%. It no longer says how near 
 ## The suite ran out of ports
 
 Two tests once found no 45 free ports in a row. Each test had kept its ports until its worker ended, and the suite had grown until the range of 22,000 had no such gap left. A test now gives its ports back when it ends.
+
+## The marks of discounted work
+
+At a load of 280, eight cases of `test_exactly_once.py` failed together: the checker saw only 85% of the forged updates, and one delta was unjudged. Neither the product nor the checker was wrong.
+
+The scenario cuts a region off for 8 s. A quick machine makes over 31 versions meanwhile, and refuses that work. A slow one makes fewer, and applies its 170 updates with a discount of 0.14 to 0.25.
+The region's next delta takes their noise back with no discount, so single marks no longer stand out.
+
+| Runs | Forged updates that passed |
+|---|---|
+| Three on free cores, and three on two cores beside eight busy loops | 0 or 1 of 620 to 870 |
+| Six with a `beat` of 0.28 or 0.5 s | Up to 188 of 1,012, and over a tenth in three. Nearly all were from the cut |
+
+Crowding alone didn't show it, and a slow beat did at once. The two tests now leave out that region's deltas with a discount of under a third. In the six quick runs there are none, so the tests ask there just what they did.
+All twelve records pass. A tighter slack was considered, but a site's rounding passes on from update to update, so it may be taken back at any later factor.
+
+The audit's P5 failed in the same run, which led to [a bug](bugs/busy-hub-keeps-a-silent-site.md).

@@ -9,7 +9,7 @@ from headwater_lab.checks import marks, unchecked_in
 from headwater_lab.checks.matrices import Replay
 from headwater_lab.checks.weights import Weights, snapshot_version
 from headwater_lab.records.folder import RunFolder
-from headwater_lab.records.record import Record
+from headwater_lab.records.record import Record, delta_parts
 from lab_testing import passing_report
 
 CODECS = {
@@ -33,6 +33,17 @@ def run(request, tmp_path_factory):
     return request.param, RunFolder(out)
 
 
+def loud(record, deltas):
+    """Without the work from tokyo's cut. A quick machine refuses that as stale. A slow one makes
+    fewer versions meanwhile, and applies it with a discount that leaves its marks in the noise."""
+    return [
+        delta
+        for delta in deltas
+        if record.scenario.regions[delta_parts(delta)[0]].name != "tokyo"
+        or record.judgements[delta].line["discount"] > 1 / 3
+    ]
+
+
 @pytest.mark.parametrize("times", [0, 2])
 def test_the_marks_show_every_delta_or_report_it(run, times):
     codec, folder = run
@@ -51,7 +62,7 @@ def test_the_marks_show_every_delta_or_report_it(run, times):
     assert weights.of_delta
     assert weights.of_delta.keys() - caught <= unjudged
     # A delta whose only site was killed before its receipt has nothing to be compared with.
-    hidden = unjudged & record.carried.keys()
+    hidden = loud(record, unjudged & record.carried.keys())
     assert len(hidden) <= (len(weights.of_delta) / 10 if codec == "4-bit" else 0)
 
 
@@ -67,7 +78,8 @@ def test_one_wrong_update_in_a_delta_does_not_pass_for_noise(run, times):
             forged[cell] += (times - 1) * weights.bounds(update)[0]
         return bool(marks.Expectation(record, cells, version, forged).misfit(marked))
 
-    updates = [update for delta in weights.of_delta for update in record.carried.get(delta, [])]
+    deltas = loud(record, weights.of_delta)
+    updates = [update for delta in deltas for update in record.carried.get(delta, [])]
     assert sum(map(is_caught, updates)) > 0.9 * len(updates)
 
 
