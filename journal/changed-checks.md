@@ -489,3 +489,28 @@ Of 93 such closings in `history_test` and the simulator, 85 were within 0.0005 o
 | `test_a_backup_to_a_bucket_stays_within_the_budget` | Half the values, since a paced upload of a small part takes twice as long. The limit is the same, and one burst would still pass it by a quarter |
 | `test_an_export_that_names_a_far_region_keeps_to_its_budget` | A smaller model, since the export now takes its time. It must succeed, and keep to a quarter of the budget, where a refusal or the whole budget passed before |
 | `test_an_export_from_another_regions_hub_keeps_to_its_budget` | Its last export has `--local`, or it would take nine minutes |
+## The rest of the checks that were loosened before 0.3.0
+
+| Check | Was | Now |
+|---|---|---|
+| The simulator's closing carry, after the default rule | Anything from the least carry up to the look-ahead | Exact to 0.0001, unless M holds steps of a user's rule, or of more versions than a leader reads. The lower bound no longer widens for faded steps |
+| A pass ends though no fault heals | 7,200 virtual seconds | 1,800 again. The slowest of the 200 seeds needs 1,004 |
+| A ballot waits for a slow voter | The fsync went from 20 s to 10 s | Both run. An entry takes five fsyncs, so three entries at 20 s never fitted the five minutes. That case has 15. Its entries take 180 s each, and 50 s at an fsync of 10 s |
+| A region after a short cut | Its expected failure was deleted | It is back, and still fails |
+| A region that misses a short heal | The expected failure had lost the heals of 5 and 6 s | It has them again |
+| A restarted hub takes back no counts | One reset for each refused update | A second case allows none. Its `max_staleness` of 200 rules out a refusal |
+| `status` names a removed region | It asked one hub | It asks each hub, and then whichever the command picks |
+| A burst of models, under ASan | 170 rounds in 60 s, which that build's unoptimized codec could miss | There alone, each 17 rounds have 60 s. That is looser, and no build with ASan has run it yet. Other builds are unchanged |
+| `test_exactly_once.py` | It failed on a slow machine | It leaves out [work that only a slow machine applies](unsteady-tests.md#the-marks-of-discounted-work) |
+
+These stay as they are.
+
+| Check | Why |
+|---|---|
+| The lossy path on real sockets | The kernel draws the losses, so the old limits can't hold every time. `LossyPathTest` has them in virtual time |
+| The count of voters in another region's `status` has 10 s | That region hears of the fault a moment after the hub itself |
+| An outage's progress with S = 4 | Whether a stop ages the work past 4 is a matter of timing. With S = 2 it always does, and `test_a_clean_restart_of_all_hubs_discounts_no_work` is expected to fail |
+| The splits wait for the closing version | Two runs can be compared only if they have the same versions |
+| The lab's T + 1 s, its thin regions and its bound on a share | The lab sees a round only when a site does. The audit has T and the shares exactly, and work that a thin link loses is a known issue |
+| `--uneven` waits 270 or 900 s | A majority that needs a thin voter is a known issue |
+| The outages of 9.5 to 12 s | They run in virtual time, so only a change to the hubs can flip one. All 61 cuts from 8 to 14 s end with no gain in this build |

@@ -97,13 +97,22 @@ def test_a_removed_region_that_lacks_the_file_is_named_and_the_run_is_not_called
     call("drain", run.folder, "--wait-s=1")
     eventually(lambda: "this folder's" not in output("status", run.folder))
     eventually(lambda: all(run.status(region)["drained"] for region in REGIONS))
-    # One hub is asked throughout, since another's picture of the run may be a second older.
-    status = ("status", run.folder, "--region=north")
-    assert "south: it is removed, but still takes part" in output(*status)
-    assert run.status("north")["cluster"]["state"] != "drained"
+
+    def is_named(*options):
+        return "south: it is removed, but still takes part" in output(
+            "status", run.folder, *options
+        )
+
+    assert is_named("--region=north")
+    for region in REGIONS:  # A hub's picture of the run may be a second older than north's.
+        assert run.status(region)["cluster"]["state"] != "drained"
+        eventually(lambda region=region: is_named(f"--region={region}"))
+    assert is_named()
     run.give("south")
-    eventually(lambda: run.status("north")["cluster"]["state"] == "drained")
-    assert "still takes part" not in output(*status)
+    for region in REGIONS:
+        eventually(lambda region=region: run.status(region)["cluster"]["state"] == "drained")
+        assert "still takes part" not in output("status", run.folder, f"--region={region}")
+    assert "still takes part" not in output("status", run.folder)
 
 
 def test_revoke_reaches_a_removed_region_that_still_takes_part(run):

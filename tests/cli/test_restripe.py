@@ -10,6 +10,7 @@ from command import REGIONS, call, eventually, objects, output, refusal
 from headwater_lab.running.ports import reserve_ports
 from headwater_lab.running.rot import flip
 from hubs import Hubs
+from known_bug import known_bug
 
 VALUES = 200_000
 
@@ -125,6 +126,26 @@ def test_a_drained_run_goes_on_with_other_stripes(tmp_path, before, after):
         output("restore", hubs.folder, 3)
         assert hubs.site("stolen", "north", stolen, VALUES).wait(120) == 1
         assert "was revoked" in hubs.log("stolen")
+
+
+def test_a_recent_version_can_be_read_after_a_restripe(tmp_path):
+    with Hubs(tmp_path, "beat = 0.1\ncheckpoint_every = 1000") as hubs:
+        hubs.begin("north")
+        hubs.advance("north", 4)
+        hubs.stop("oslo")
+        output("drain", hubs.folder)
+        newest = hubs.status("north")["version"]
+        export = ("export", hubs.folder, tmp_path / "x", "--version", newest - 3)
+        output(*export)
+        stop_all(hubs)
+        set_stripes(hubs, 2)
+        for region in REGIONS:
+            output(*restripe(hubs, region))
+            take_new_disks(hubs, region)
+        hubs.serve_all()
+        eventually(lambda: all(hubs.status(r).get("version") == newest for r in REGIONS))
+        with known_bug("the ledger's digests of steps are those of the old stripes"):
+            assert call(*export).returncode == 0
 
 
 SETTINGS = "beat = 0.1\ncheckpoint_every = 3\nhistory = 1"

@@ -115,7 +115,7 @@ TEST(Stalls, OneSoundSiteEndsThePassThoughNoFaultHeals) {
     run.RunFor(1 + static_cast<double>(random() % 3));
     run.AddSite(sound_region, 0.25, OneSet(kSize, passes));
     const int leader_lasts_s = random() % 2 == 0 ? 7 : INT_MAX;
-    const bool ended = EndsPass(run, 7200, [&](int second) {
+    const bool ended = EndsPass(run, 1800, [&](int second) {
       if (second % leader_lasts_s == 1) run.ChangeLeader();
       for (Victim& victim : victims) {
         for (const Fault fault : victim.faults) {

@@ -8,9 +8,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Proposes whenever a hub can. Returns how many entries hub 0 learns in five minutes.
-std::size_t Entries(ScriptedCluster& cluster) {
-  for (std::uint64_t tick = 1; tick <= 6000; ++tick) {
+// Proposes whenever a hub can. Returns how many entries hub 0 learns in that time.
+std::size_t Entries(ScriptedCluster& cluster, std::uint64_t minutes = 5) {
+  for (std::uint64_t tick = 1; tick <= 1200 * minutes; ++tick) {
     for (RegionId region = 0; region < 3; ++region) {
       const ScriptedCluster::Hub& hub = cluster.hub(region);
       if (hub.agreement && hub.busy_until <= cluster.now() && hub.agreement->can_propose())
@@ -35,6 +35,15 @@ TEST(SlowDisks, ABareMajorityGoesOnThoughEachVoteTakesTwentySeconds) {
   cluster.Stop(2);
   cluster.hub(1).fsync = 10s;
   EXPECT_GE(Entries(cluster), 3);
+}
+
+// An entry takes five of them, and nine if the leader gives up its ballot meanwhile.
+TEST(SlowDisks, ABareMajorityGoesOnThoughEachFsyncTakesTwentySeconds) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  cluster.Stop(2);
+  cluster.hub(1).fsync = 20s;
+  EXPECT_GE(Entries(cluster, 15), 3);
 }
 
 TEST(SlowDisks, ReplicasThatAllHaveOneGoOn) {

@@ -76,6 +76,8 @@ TEST_F(Survivors, AKeptModelOfAnotherHistoryIsNotUsed) {
   run_.Watch([&](RegionId /*region*/) {
     const Version applied = hub().head().applied().value_or(right);
     ASSERT_TRUE(applied.number != right.number || applied == right);
+    const Applier& applier = hub().stripe(1).applier();
+    ASSERT_TRUE(!applier.applied() || applier.model().weights()[5] != 7);
   });
   EXPECT_TRUE(run_.Until([&] { return hub().head().serving(); }));
 }

@@ -72,6 +72,27 @@ TEST(Shifts, AHeadThatMayHaveBeenReplacedServesAgainOnlyOnceALeaderConfirmsIt) {
   }
 }
 
+// Its work is too young for a discount, so a guess would have it on top of the others' progress.
+TEST(ShortCut, KnownBugLeavesARegionOnItsOwnModelUntilAVersionHoldsItsWork) {
+  PacedRun run(5);
+  run.RunUntil(15);
+  run.CutOff(kCut, 12);
+  run.RunUntil(27);
+  RaiseModel(run, kCut, 100 * SumOfModel(run, 0));
+  const double reached = SumOfModel(run, kCut);
+  const auto is_applied = [&](double at_s) {
+    return std::ranges::any_of(run.AppliedIn(kCut, 27, at_s),
+                               [](const auto& delta) { return delta.tokens > 0; });
+  };
+  double at_s = 27;
+  double least = reached;
+  for (; at_s < 60 && !is_applied(at_s); run.RunUntil(at_s += 0.1))
+    least = std::min(least, SumOfModel(run, kCut));
+  run.RunUntil(at_s + 60);
+  EXPECT_LT(SumOfModel(run, kCut), 1.1 * SumOfModel(run, 0));
+  KnownBug([&] { EXPECT_GE(least, reached); });
+}
+
 // A hub is down for some versions, and a site then gives it a model that no version is like.
 class RestartedHub : public testing::Test {
  protected:
@@ -176,7 +197,8 @@ TEST(LateRegion, KeepsMostOfItsProgressIfThatHealWasTooShortForOne) {
 
 TEST(LateRegion, KnownBugDoesNotFallBackIfThatHealWasTooShortForAVersion) {
   double least = 1;
-  for (const double healed_s : {3, 4, 7}) least = std::min(least, LeastAfterMissingAHeal(healed_s));
+  for (const double healed_s : {3, 4, 5, 6, 7})
+    least = std::min(least, LeastAfterMissingAHeal(healed_s));
   KnownBug([&] { EXPECT_GT(least, 0.9); });
 }
 

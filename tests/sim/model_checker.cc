@@ -14,6 +14,7 @@ namespace {
 constexpr double kLosslessBits = 32;
 // Far above fp32's rounding, and far below a mark's effect at the smallest share.
 constexpr double kTolerance = 1e-4;
+constexpr double kFaded = 1e-4;  // Of a step, in M.
 constexpr double kMostWeight = 1.6;
 constexpr double kOutageSteps = 45;
 
@@ -71,13 +72,10 @@ void CheckCarry(const proto::OuterRule& rule, const proto::OuterRule& last) {
 
 // A closing after the default rule carries the `least` that holds every step once. Of the rest of
 // the look-ahead, it keeps as much as the work went along M, or as the sites' steps have shrunk.
-void CheckKeptLead(const proto::OuterRule& rule, const proto::OuterRule& last, double least,
-                   const proto::Drift& drift) {
+double DueCarry(const proto::OuterRule& last, double least, const proto::Drift& drift) {
   const double shrunk = drift.recent() < drift.lasting() ? 1 - drift.recent() / drift.lasting() : 0;
   const double kept = std::min(1.0, std::max<double>(drift.alignment(), shrunk));
-  const double spare = std::max(0.0, last.look_ahead() - least);
-  World::Require(rule.carry() > last.look_ahead() - (1 - kept) * spare - kTolerance,
-                 "a closing version takes back more of the lead than the drift allows");
+  return last.look_ahead() - (1 - kept) * std::max(0.0, last.look_ahead() - least);
 }
 
 // The end of an outage has a gain of 1, so it undoes no discount. Before their cutbacks its shares
@@ -252,25 +250,37 @@ std::vector<double> ModelChecker::TakeStep(const proto::Manifest& manifest) {
 }
 
 void ModelChecker::FollowSteps(const proto::OuterRule& rule) {
-  for (auto& [in_weights, in_momentum] : unpaid_) {
+  for (auto& [in_weights, in_momentum, is_default] : unpaid_) {
     in_weights += (rule.carry() + rule.rate() * std::pow(rule.momentum(), 2)) * in_momentum;
     in_momentum *= rule.momentum();
     World::Require(!rule.closing() || in_weights > 1 - kTolerance,
                    "a closing version holds less than all of an earlier step");
   }
-  unpaid_.push_back({rule.rate() * (1.0 + rule.momentum()), 1});
+  unpaid_.push_back({rule.rate() * (1.0 + rule.momentum()), 1, rule.hold() != 0});
   if (rule.momentum() == 0) unpaid_.clear();
+}
+
+void ModelChecker::CheckKeptLead(const proto::OuterRule& closing) const {
+  double least = 1 - last_rule_.rate() * (1.0 + last_rule_.momentum());
+  // A leader reads only so many rules, and only default ones. For other steps it may carry more.
+  std::size_t read = 0;
+  bool knows_all = true;
+  for (const auto& [in_weights, in_momentum, is_default] : unpaid_) {
+    if (in_momentum < kFaded) continue;
+    least = std::max(least, (1 - in_weights) / in_momentum);
+    knows_all = knows_all && is_default && ++read < Ledger::kRecentEntries / 2 - 1;
+  }
+  const proto::Manifest last = chosen_.at(chosen_.IndexOf(weights_.size() - 1));
+  const double due = DueCarry(last_rule_, least, last.drift());
+  World::Require(closing.carry() > due - kTolerance,
+                 "a closing version takes back more of the lead than the drift allows");
+  World::Require(!knows_all || closing.carry() < due + kTolerance,
+                 "a closing version keeps more of the lead than the drift allows");
 }
 
 void ModelChecker::Apply(const std::vector<double>& step, const proto::OuterRule& rule) {
   CheckCarry(rule, last_rule_);
-  if (rule.closing() && last_rule_.hold() != 0 && last_rule_.momentum() != 0) {
-    double least = 1 - last_rule_.rate() * (1.0 + last_rule_.momentum());
-    for (const auto& [in_weights, in_momentum] : unpaid_)
-      least = std::max(least, (1 - kTolerance - in_weights) / in_momentum);
-    const proto::Manifest last = chosen_.at(chosen_.IndexOf(weights_.size() - 1));
-    CheckKeptLead(rule, last_rule_, least, last.drift());
-  }
+  if (rule.closing() && last_rule_.hold() != 0 && last_rule_.momentum() != 0) CheckKeptLead(rule);
   FollowSteps(rule);
   std::vector<double> weights = weights_.back();
   for (std::size_t index = 0; index < step.size(); ++index) {

@@ -41,8 +41,10 @@ class ModelChecker {
   struct Unpaid {
     double in_weights = 0;
     double in_momentum = 0;
+    bool is_default = false;  // Its version's rule.
   };
 
+  void CheckKeptLead(const proto::OuterRule& closing) const;
   void FollowSteps(const proto::OuterRule& rule);
   // For a buffer it has the new value, or NaN if no delta wrote one.
   std::vector<double> TakeStep(const proto::Manifest& manifest);

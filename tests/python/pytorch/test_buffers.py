@@ -347,8 +347,13 @@ def test_a_table_has_no_holes_after_its_hub_has_crashed(voting_run):
     assert loop.finish()["rows"].sum() == loop.model.rows.sum() == min(steps, 20_000)
 
 
-def test_a_restarted_hub_that_is_behind_takes_back_none_of_a_sites_counts(tmp_path):
+@pytest.mark.parametrize("may_be_stale", [False, True])
+def test_a_restarted_hub_that_is_behind_takes_back_none_of_a_sites_counts(tmp_path, may_be_stale):
     run = LocalRun(tmp_path / "run", "beat = 0.1", regions=["north", "east", "west"])
+    if not may_be_stale:
+        file = run.folder / "cluster.toml"
+        promise = "[promises]\nmax_staleness = 200\n"
+        file.write_text(file.read_text().replace("[promises]\n", promise))
     made, generator = torch.zeros(400), torch.Generator().manual_seed(0)
     resets, snapshots = [], [made.clone()]
 
@@ -360,6 +365,7 @@ def test_a_restarted_hub_that_is_behind_takes_back_none_of_a_sites_counts(tmp_pa
         loop.climb(1)
         if not made.equal(loop.model.floats):
             # A hub that is slow to start makes an update too old, and its site takes the run's.
+            assert may_be_stale
             resets.append(loop.site.version)
             refusals = [r.refusal for r in loop.site.receipts if r.verdict == "refused_update"]
             assert len(resets) <= len(refusals) and "stale" in refusals[0]

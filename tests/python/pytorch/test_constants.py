@@ -6,6 +6,7 @@ import headwater
 import pytest
 import torch
 from headwater.pytorch.tensors import PARAMETER_TYPES
+from known_bug import known_bug
 from local_run import LocalRun
 from loops import RATE, Climber, assert_climbed, first_weights, make_model
 from torch import nn
@@ -78,6 +79,17 @@ def test_another_rope_is_refused_but_not_another_context_or_type(run, form):
         same = with_rope(form, 5e5, length)
         same.rope = same.rope if same.rope.is_complex() else same.rope.bfloat16().float()
         Climber(run, same).climb(2)
+
+
+def test_another_rope_is_refused_by_a_run_of_release_0_3(run, monkeypatch):
+    with monkeypatch.context() as release:
+        release.setattr("headwater.pytorch.constants._beginning_of", lambda _: [])
+        Climber(run, with_rope("frequencies", 5e5)).finish()
+    with (
+        known_bug("that run has no fingerprint of a table's beginning", pytest.fail.Exception),
+        pytest.raises(headwater.RefusedError, match="'rope' has other values"),
+    ):
+        Climber(run, with_rope("frequencies", 1e4))
 
 
 def test_a_rope_that_follows_each_passs_length_is_compared_as_it_was_built(run):
