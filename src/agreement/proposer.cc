@@ -7,8 +7,19 @@
 #include "base/check.h"
 #include "base/digest.h"
 #include "config/config.h"
+#include "config/least_budget.h"
 
 namespace headwater::paxos {
+namespace {
+
+// On the thinnest budget, half of which heartbeats and reports take. A new ballot would send the
+// manifest again, behind what is left of this one.
+Duration LongestTransfer(const proto::Proposal& proposal) {
+  constexpr double kBytesPerS = kLeastKbitSOfHead * 1000.0 / 8 / 2;
+  return FromSeconds(static_cast<double>(proposal.manifest().size()) / kBytesPerS);
+}
+
+}  // namespace
 
 Proposer::Proposer(Acceptor& acceptor, Ballot ballot, int patience, Instant now)
     : acceptor_(acceptor),
@@ -63,8 +74,8 @@ bool Proposer::Advance(Instant now) {
     TryToChoose();
     if (!Close()) return false;
   }
-  if (!HearsMajority(now) || (!can_propose() && now >= waiting_since_ + patience_ * kStall))
-    return false;
+  const Duration stall = patience_ * kStall + (open_ ? LongestTransfer(*open_) : Duration());
+  if (!HearsMajority(now) || (!can_propose() && now >= waiting_since_ + stall)) return false;
   if (now >= pulse_at_) {
     pulse_at_ = now + kHeartbeat;
     if (stage_ <= Stage::kCatchingUp) AskForPromises();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/digest.h"
+
 namespace headwater {
 namespace {
 
@@ -13,9 +15,17 @@ PeerOutbox::PeerOutbox(RegionId self, const Routes& routes, std::size_t regions,
                        std::uint64_t max_bytes)
     : self_(self), routes_(routes), max_bytes_(max_bytes), queues_(regions) {}
 
+// Small messages overtake a large one, so its sender may take it for lost long before it is
+// through.
+std::optional<PeerOutbox::Key> PeerOutbox::KeyOf(const Item& item) {
+  if (item.priority == wire::SMALL_MESSAGE) return std::nullopt;
+  return Key{item.origin, item.target,
+             item.is_message() ? item.header + DigestOf(*item.body).Hex() : item.header};
+}
+
 bool PeerOutbox::Add(Item item, Instant now) {
-  if (!item.is_message()) {
-    Instant& until = on_the_way_[KeyOf(item)];
+  if (const std::optional<Key> key = KeyOf(item)) {
+    Instant& until = on_the_way_[*key];
     if (until > now) return true;
     until = Instant::max();
   }
@@ -67,7 +77,7 @@ std::vector<std::pair<PeerOutbox::Position, PeerOutbox::Entry>> PeerOutbox::Extr
 }
 
 void PeerOutbox::Forget(const Item& item) {
-  if (!item.is_message()) on_the_way_.erase(KeyOf(item));
+  if (const std::optional<Key> key = KeyOf(item)) on_the_way_.erase(*key);
 }
 
 void PeerOutbox::Cancel(std::uint64_t group) {
@@ -198,11 +208,11 @@ Outgoing PeerOutbox::Cut(RegionId hop, Queue& queue, std::uint64_t max_bytes, In
   queue.bytes -= out.body.size();
   if (out.body.size() < rest.size()) return out;
 
-  if (!item.is_message()) {
+  if (const std::optional<Key> key = KeyOf(item)) {
     // A request to send it again that comes sooner was made before it could have arrived.
     const Instant until = now + routes_.round_trip(hop).value_or(Duration());
-    on_the_way_[KeyOf(item)] = until;
-    departed_.emplace_back(until, KeyOf(item));
+    on_the_way_[*key] = until;
+    departed_.emplace_back(until, *key);
   }
   queue.bytes -= Weight(entry);
   queue.entries.erase(first);

@@ -74,7 +74,8 @@ class PeerOutbox {
   };
   using Key = std::tuple<RegionId, RegionId, std::string>;
 
-  static Key KeyOf(const Item& item) { return {item.origin, item.target, item.header}; }
+  // Tells an item that is sent again. Empty for a small message, which is gone at once.
+  static std::optional<Key> KeyOf(const Item& item);
   static bool Stale(const Entry& entry, Instant now) {
     return entry.stranded_at && now - *entry.stranded_at >= kRouteWait;
   }
@@ -98,7 +99,7 @@ class PeerOutbox {
   const Routes& routes_;
   std::uint64_t max_bytes_;
   std::vector<std::array<Queue, wire::Priority_ARRAYSIZE>> queues_;  // By neighbour.
-  std::map<Key, Instant> on_the_way_;                                // Parcels, and until when.
+  std::map<Key, Instant> on_the_way_;                                // And until when.
   std::deque<std::pair<Instant, Key>> departed_;
   std::uint64_t items_ = 0;
   std::size_t relay_turn_ = 0;

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/convert.h"
+#include "client/site/long_batches.h"
 #include "data/leased_run.h"
 #include "global/leader/data_share.h"
 #include "ledger/data_history.h"
@@ -114,6 +115,58 @@ TEST(Bounds, ReportsOfManyBarsKeepToTheBudget) {
   }
   EXPECT_LT(2 * sent, 60 * kBudgetBytes / 8);
   EXPECT_GT(2 * sent, 60 * kBudgetBytes / 20);
+}
+
+TEST(Bounds, AnOfferOfManyTensorsIsRarelyRepeatedAndTheLeaderKeepsIt) {
+  ClusterConfig config;
+  config.regions.push_back({.name = "a", .replica = true});
+  proto::Report whole;
+  whole.set_nonce(1);
+  whole.set_bytes_per_s(10'000);
+  for (int tensor = 0; tensor < 2000; ++tensor)
+    whole.mutable_offer()->mutable_model()->add_tensors()->set_name(std::string(50, 'w'));
+  ReportPacer pacer;
+  HubRoster roster(config, Instant());
+  std::size_t sent = 0;
+  for (Instant now; now < Instant() + 60s; now += 100ms) {
+    proto::Report report = whole;
+    if (!pacer.Admit(report, /*votes=*/true, 1000, now)) continue;
+    sent += report.ByteSizeLong();
+    roster.Take(0, report, now);
+    ASSERT_EQ(roster.report(0).offer().model().tensors_size(), 2000);
+  }
+  EXPECT_EQ(sent / whole.ByteSizeLong(), 2);
+}
+
+TEST(Bounds, FilesThatLieWhollyInOneUpdateTakeNoRoomInIt) {
+  LongBatches batches;
+  data::Trained work;
+  std::uint64_t batch = 0;
+  const auto begin = [&](std::uint64_t place) {
+    ++batch;
+    batches.Begin(batch, /*reading=*/batch, {{7, {{place, place + 1}}}});
+  };
+  begin(0);
+  batches.OnStep(/*has_tokens=*/true, work);
+  batches.OnSeal(1, work);
+  batches.OnFate({1, 2}, /*applied=*/true);
+  batches.End(batch);
+  work.clear();
+  for (std::uint64_t file = 0; file <= 1000; ++file) {
+    begin(1 + file % 1000);
+    batches.End(batch);
+    batches.OnStep(/*has_tokens=*/true, work);
+  }
+  batches.OnSeal(2, work);
+  // The ledger knows the first by its reading, and must count the last as a repeat.
+  std::vector<data::Ranges> parts;
+  for (const auto& [reading, part] : work.parts.at(7)) {
+    EXPECT_TRUE(part.is_in_work && part.is_whole);
+    parts.push_back(part.places);
+  }
+  EXPECT_TRUE(
+      (parts == std::vector{data::Ranges(data::Span{0, 1}), data::Ranges(data::Span{1, 1001}),
+                            data::Ranges(data::Span{1, 2})}));
 }
 
 TEST(Bounds, ALargeTallyIsRarelyRepeatedAndTheLeaderKeepsIt) {

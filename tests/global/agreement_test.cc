@@ -182,6 +182,26 @@ TEST(Agreement, VotesWaitForThePayloadWhichTheLeaderMayLack) {
   EXPECT_EQ(cluster[1].pinned(), nullptr);
 }
 
+TEST(Agreement, ALargeManifestKeepsItsBallotForAsLongAsAThinLinkNeeds) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  const Ballot ballot = cluster[0].ballot();
+  cluster.loses = [](RegionId, RegionId, const Message& message) { return message.has_proposal(); };
+  std::vector<TensorSpec> tensors;
+  tensors.reserve(1000);
+  for (int tensor = 0; tensor < 1000; ++tensor)
+    tensors.push_back({std::string(60, 'w') + std::to_string(tensor), {1}});
+  proto::Manifest manifest;
+  manifest.mutable_payload()->mutable_name()->set_low(7);
+  *manifest.mutable_model() = ToProto(tensors);
+  cluster[0].Propose(manifest, cluster.now());
+  cluster.Run(30);
+  cluster.loses = nullptr;
+  cluster.Run(1);
+  EXPECT_THAT(cluster.Names(1), ElementsAre(7));
+  EXPECT_EQ(cluster[0].ballot(), ballot);
+}
+
 TEST(Agreement, APayloadThatComesAfterALaterPromiseGetsNoVote) {
   ScriptedCluster cluster(3, 3);
   cluster.Boot();

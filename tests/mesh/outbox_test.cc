@@ -98,6 +98,22 @@ TEST_F(OutboxTest, IgnoresAParcelThatIsStillOnItsWay) {
   EXPECT_THAT(Drain(), ElementsAre("a>1"));
 }
 
+TEST_F(OutboxTest, IgnoresALargeMessageThatIsStillOnItsWay) {
+  const auto add = [this](std::size_t chunks) {
+    Add(1, "", 0, wire::LARGE_MESSAGE, chunks * kChunk);
+  };
+  add(10);
+  Next();
+  add(10);
+  EXPECT_THAT(Drain(), ElementsAre());
+  add(10);
+  add(11);
+  EXPECT_THAT(Drain(), ElementsAre(">1")) << "only the other message";
+  now_ += 150ms;
+  add(10);
+  EXPECT_THAT(Drain(), ElementsAre(">1"));
+}
+
 TEST_F(OutboxTest, CancelSparesOtherGroupsAndWhatHasBegun) {
   Add(1, "begun", 1, wire::LIVE, 2 * kChunk);
   Add(1, "cancelled", 1);

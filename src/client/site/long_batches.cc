@@ -13,6 +13,20 @@ void LongBatches::Long::List(bool data::Trained::Part::*as, data::Trained& work)
   }
 }
 
+// No other update tells such readings apart, so one can stand for all, unless places repeat. An
+// outage's update may have millions.
+void LongBatches::Long::JoinWhole(std::map<std::uint64_t, std::uint64_t>& joined,
+                                  data::Trained& work) const {
+  for (const auto& [key, spans] : places) {
+    const auto [first, is_new] = joined.try_emplace(key, reading);
+    data::Ranges& all = work.parts[key][first->second].places;
+    const data::Ranges own(spans);
+    if (is_new || !own.Within(all).empty()) continue;
+    all.Add(own);
+    work.parts[key].erase(reading);
+  }
+}
+
 bool LongBatches::End(std::uint64_t batch) {
   const auto found = batches_.find(batch);
   if (found == batches_.end()) return false;
@@ -41,12 +55,16 @@ void LongBatches::OnWorkDropped() {
 
 void LongBatches::OnSeal(std::uint64_t update, data::Trained& work) {
   in_newest_step_ = false;
-  std::erase_if(batches_, [&work](const auto& each) {
-    const bool is_named = each.second.stage == Stage::kEnded && each.second.unjudged.empty();
-    if (is_named) each.second.List(&data::Trained::Part::is_whole, work);
-    return is_named;
+  std::map<std::uint64_t, std::uint64_t> joined;
+  std::erase_if(batches_, [&](const auto& each) {
+    const Long& batch = each.second;
+    if (batch.stage != Stage::kEnded || !batch.unjudged.empty()) return false;
+    batch.List(&data::Trained::Part::is_whole, work);
+    if (batch.in_work && !batch.was_sealed) batch.JoinWhole(joined, work);
+    return true;
   });
   for (auto& [id, batch] : batches_) {
+    batch.was_sealed = true;
     if (std::exchange(batch.in_work, false)) batch.unjudged.Add(data::Span{update, update + 1});
   }
 }

@@ -47,11 +47,14 @@ class LongBatches {
     data::Places places;
     Stage stage = Stage::kOpen;
     bool in_work = false;
+    bool was_sealed = false;  // An update has been sealed since it began.
     bool is_lost = false;
     bool is_spoiled = false;
     data::Ranges unjudged;  // Updates.
 
     void List(bool data::Trained::Part::*as, data::Trained& work) const;
+    // For one that lies wholly in `work`. `joined` has the first such reading of each set.
+    void JoinWhole(std::map<std::uint64_t, std::uint64_t>& joined, data::Trained& work) const;
   };
 
   [[nodiscard]] bool Has(Stage stage) const;

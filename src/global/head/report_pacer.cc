@@ -1,5 +1,6 @@
 #include "global/head/report_pacer.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/convert.h"
@@ -14,6 +15,7 @@ constexpr Duration kReportEvery = 400ms;
 constexpr Duration kFollowerReportEvery = 600ms;
 // Of one report. The others are asked for again, once the ledger has these.
 constexpr int kMostWishes = 8;
+constexpr double kOffersApart = 4;  // Times what the link needs for one.
 
 // The part of a report that the leader must hear at once. The rest can wait for the next one.
 std::string NewsIn(proto::Report report) {
@@ -40,6 +42,7 @@ void ReportPacer::Hurry() {
   report_at_ = {};
   packer_ = {};
   newest_tally_ = {};
+  offer_at_ = {};
 }
 
 bool ReportPacer::Admit(proto::Report& report, bool votes, double bytes_per_s, Instant now) {
@@ -55,6 +58,7 @@ bool ReportPacer::Admit(proto::Report& report, bool votes, double bytes_per_s, I
   report_at_ = now + (votes ? kReportEvery : kFollowerReportEvery);
   report.set_serial(++reports_sent_);
   ThinOutTallies(report, bytes_per_s, now);
+  ThinOutOffer(report, now);
   packer_.Pack(*report.mutable_demand(), is_due ? 0 : report.ByteSizeLong(), now);
   if (report.demand().ByteSizeLong() == 0) report.clear_demand();
   return true;
@@ -78,6 +82,18 @@ void ReportPacer::ThinOutTallies(proto::Report& report, double bytes_per_s, Inst
     delta->clear_tally();
     delta->set_lacks_tally(true);
   }
+}
+
+// An offer lists every tensor. The leader keeps that list, so it is repeated only against a loss.
+void ReportPacer::ThinOutOffer(proto::Report& report, Instant now) {
+  if (!report.offer().has_model()) return;
+  if (now >= offer_at_) {
+    const auto bytes = static_cast<double>(report.offer().ByteSizeLong());
+    offer_at_ = now + FromSeconds(kOffersApart * bytes / std::max(1.0F, report.bytes_per_s()));
+    return;
+  }
+  report.mutable_offer()->clear_model();
+  report.mutable_offer()->clear_start();
 }
 
 }  // namespace headwater

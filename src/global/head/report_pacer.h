@@ -21,11 +21,13 @@ class ReportPacer {
 
  private:
   void ThinOutTallies(proto::Report& report, double bytes_per_s, Instant now);
+  void ThinOutOffer(proto::Report& report, Instant now);
 
   DemandPacker packer_;
   std::uint64_t ballot_ = 0;
   DeltaId newest_tally_;  // That has been sent.
   Instant tallies_sent_at_;
+  Instant offer_at_;
   std::string reported_news_;
   std::uint64_t reports_sent_ = 0;
   Instant report_at_;

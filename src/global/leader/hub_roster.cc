@@ -32,7 +32,12 @@ bool WellFormed(RegionId region, const proto::Report& report) {
          });
 }
 
-void FillTallies(const proto::Report& from, proto::Report& report) {
+// Puts back what a ReportPacer has left out, as far as another report of that process has it.
+void FillIn(const proto::Report& from, proto::Report& report) {
+  if (from.offer().has_model() && report.has_offer() && !report.offer().has_model() &&
+      FromProto(from.offer().payload().name()) == FromProto(report.offer().payload().name())) {
+    *report.mutable_offer() = from.offer();
+  }
   for (proto::DeltaHeader& delta : *report.mutable_deltas()) {
     for (const proto::DeltaHeader& known : from.deltas()) {
       if (!delta.lacks_tally() || known.lacks_tally() ||
@@ -62,11 +67,11 @@ bool HubRoster::Take(RegionId region, const proto::Report& report, Instant now) 
   const bool same_process = report.nonce() == member.report.nonce();
   if (!WellFormed(region, report)) return false;
   if (same_process && report.serial() <= member.report.serial()) {
-    FillTallies(report, member.report);  // Small reports overtake large ones.
+    FillIn(report, member.report);  // Small reports overtake large ones.
     return false;
   }
   const proto::Report last = std::exchange(member.report, report);
-  if (same_process) FillTallies(last, member.report);
+  if (same_process) FillIn(last, member.report);
   member.heard_at = clock_.now();
   member.really_heard_at = now;
   for (const proto::DeltaHeader& delta : report.deltas()) {
