@@ -514,3 +514,7 @@ These stay as they are.
 | The lab's T + 1 s, its thin regions and its bound on a share | The lab sees a round only when a site does. The audit has T and the shares exactly, and work that a thin link loses is a known issue |
 | `--uneven` waits 270 or 900 s | A majority that needs a thin voter is a known issue |
 | The outages of 9.5 to 12 s | They run in virtual time, so only a change to the hubs can flip one. All 61 cuts from 8 to 14 s end with no gain in this build |
+## A relay's longer route
+
+`OutboxTest.OneMoreRelayIsTakenToGetRoundAThinOne` required the thin relay if the wide route had two relays more, which [was the bug](bugs/thin-relay-beats-wide-chain.md).
+As `MoreRelaysAreTakenToGetRoundAThinOne`, it requires the wide route there, and the thin relay if the longer route leads back to it.

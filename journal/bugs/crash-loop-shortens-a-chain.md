@@ -1,4 +1,4 @@
-# A crashing hub that shortens a chain slows versions (open)
+# A crashing hub that shortens a chain slowed versions
 
 **Found by** an independent test of the core, as a lead.
 
@@ -7,6 +7,6 @@ All tokens were still applied, and no delta was refused.
 
 **Likely cause.** Each change of a detour's length withdraws its offer for 3 s. Traffic also takes the short route, and is lost when that hub dies. Which of the two costs more was not measured.
 
-**Not tried.** Keeping the longer detour on offer until the shorter one is steady.
+**Fix.** Each length of a route now has [its own 3 s](thin-relay-beats-wide-chain.md), so the longer detour stays on offer until a shorter one is steady, and is back as soon as that has gone.
 
-**Test.** `Routes.KnownBugADetourStaysOnOfferWhenAShorterOneAppears` is expected to fail.
+**Test.** `Routes.ADetourStaysOnOfferWhenAShorterOneAppears`, which was expected to fail.

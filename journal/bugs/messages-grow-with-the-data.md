@@ -23,7 +23,7 @@
 
 **A first attempt failed.** With slices of 6 KB at 1 Mbit/s, the bar succeeded and the finder's script passed. But the ledger's times showed only five versions in the 40 s after the bar.
 A message of over 4 KiB takes the bulk path, where heartbeats overtake it. `Proposer::OnAck` then takes the proposal for lost, and sends it again. That cause was read, and slices of 1 KiB ended the stall.
-An entry that is large for another reason may still meet it, such as a version with hundreds of sets from many sites. Letting those offers back off is left to try.
+[Entries that are large for another reason](large-entry-is-sent-again.md) met it too.
 
 **Options that were dropped on paper.**
 
@@ -35,4 +35,7 @@ An entry that is large for another reason may still meet it, such as a version w
 **Cost.** On a thin link, many new sets or bars take a while: about ten times their transfer, for each other region. Ledger entries have two new forms.
 A run may bar 500,000 separate ranges, so that its state fits in an answer. A site's connection may make its hub buffer 16 MiB at any time, and not only at the start.
 
-**What has no bound.** A version's own tally and samples, which must cross the link once. An update with over half a million files still doesn't fit in a frame.
+**What has no bound.** A version's own tally and samples, which must cross the link once.
+
+**An update with over half a million files** still fitted no frame, by reading, since it named each reading. Readings that begin and end within one update are now joined into one, unless their places repeat.
+No other update names them, so the ledger counts the same. The test is `Bounds.FilesThatLieWhollyInOneUpdateTakeNoRoomInIt`. No real site was run at that size.

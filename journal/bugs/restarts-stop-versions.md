@@ -1,4 +1,4 @@
-# Versions don't start again while hubs keep restarting (partly open)
+# Versions didn't start again while hubs kept restarting
 
 **Found by** the simulator, and then by an independent test on real hubs. Five regions have links on which a version takes 4 s. After an outage of 25 s, one hub restarts every 9 s.
 
@@ -17,7 +17,24 @@ In virtual time, with twelve restarts 7.1 s apart in the reverse order, 5 versio
 **What failed.** We had blamed the 8 bits alone. So we halved the bits of an outage's deltas and step with each abandoned cut, across leaders. That gained one version in virtual time.
 Four real runs beside the others made 5 or 6 versions, and one had a gap of 54 s. Deltas that are sealed keep their bits, and a coarse version raises the loss, so that change was dropped.
 
-**Not tried.** An order of succession that no fixed rotation can follow. Holding back the pieces of a delta that the open cut has passed over.
-On links a tenth as wide, the main job's slowest version took over 200 s. That was not run again.
+**The second fix** came from counting each hub's parcels in each second. The outage's cut was long gone, and the cuts after it had the usual bits. But half of each link carried the outage's pieces, which no cut held any more.
+They had kept their place in the queue. So the third cause was not the 8 bits as such.
 
-**Tests.** `Churn.VersionsStartAgainAfterAnOutageIfNotEveryRestartIsOfTheLeader`. `Churn.KnownBugVersionsStartAgainAfterAnOutage` shows the other two causes, and is expected to fail.
+- A delta that the open cuts have passed over now goes behind them in the queue. A hub that is off the beat is exempt, since its delta gets into a cut only once it has arrived.
+- Which voter campaigns first now varies with the ballot, so no fixed rotation strikes each new leader. The last leader still comes last.
+
+The table has the longest gap between versions in virtual time, over four seeds. Five hubs restart 7.1 s apart for 64 s, and a version takes 4 s.
+
+| | In the file's order | The same after an outage | In reverse, after an outage |
+|---|---|---|---|
+| Before | 29 to 51 s | 41 to 59 s | 39 to 59 s |
+| Only the succession | 15 to 22 s | 39 to 59 s | 38 to 59 s |
+| Only the queue | 29 to 51 s | 19 to 37 s | 16 to 23 s |
+| Both | 15 to 22 s | 15 to 23 s | 16 to 22 s |
+| Both, and half the bits for each cut that is made again | 15 to 22 s | 17 to 23 s | 15 to 23 s |
+
+The first column is the stall of 58 s that had no outage. Fewer bits again gained nothing.
+
+**What stays.** A cut needs all of its owners, so a version that takes longer than the time between faults can't be made. The outage's own version is such a one, and its deltas are lost as their hubs restart. Their sites are told.
+
+**Tests.** `Churn.VersionsStartAgainAfterAnOutage`, which was expected to fail, `Churn.VersionsGoOnWhileHubsRestartInTheOrderOfTheClusterFile`, and `Churn.VersionsStartAgainAfterAnOutageIfNotEveryRestartIsOfTheLeader`.

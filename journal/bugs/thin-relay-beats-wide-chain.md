@@ -1,4 +1,4 @@
-# A thin hub relayed where a wide route had one relay more, and still does with two (open)
+# A thin hub relayed where a wide route had more relays
 
 **Found by** an independent test of the core.
 
@@ -9,8 +9,8 @@ With the thin one cut off too, it got 0.99.
 
 **Fix.** A detour is offered with the width of its thinnest relay, and routes are compared by that. A hub's own items take one relay more if that route is over three times as wide. The script then gave 1.00 (one run).
 
-**Tests.** `OutboxTest.OneMoreRelayIsTakenToGetRoundAThinOne` and `Routes.ADetourIsOfferedWithTheWidthOfItsThinnestRelay`.
+**A second fix.** A wide route of two relays more was still not taken. The neighbour reached the thin hub too, and offered only its shortest route, so no choice at the sender could mend that.
+Offering only the widest would withdraw a route for 3 s whenever an estimate crossed the threshold. So a hub now offers both: its shortest route, and each longer one that is over three times as wide.
+Each length must have lasted 3 s, whether it was on offer or not. A route that leads back through its sender is no wider than its own last part, and an item's count of relays still falls at each hop.
 
-**Limit.** A wide route of two relays more is not taken. Hubs offer only their shortest routes, which keeps them from offering each other circles, and such a neighbour's may lead back through the sender.
-Offering the widest instead would withdraw a route for 3 s whenever an estimate crossed the threshold.
-`Routes.KnownBugAWideChainOfTwoRelaysMoreBeatsAThinRelay` is expected to fail. There the neighbour reaches the thin hub too, so it offers only the thin route, and no choice at the sender can mend that.
+**Tests.** `OutboxTest.MoreRelaysAreTakenToGetRoundAThinOne`, `Routes.AWideChainOfAnyLengthBeatsAThinRelayUntilItBreaks`, and the drawn `Routes.DrawnLinksGiveEveryRouteThatThereIsAndNoOther`.

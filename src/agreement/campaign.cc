@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agreement/timing.h"
+#include "base/digest.h"
 
 namespace headwater::paxos {
 namespace {
@@ -12,6 +13,15 @@ bool LacksRegion(const Acceptor& acceptor) {
   const auto& standings = acceptor.ledger().tip().standings;
   return standings.lower_bound(acceptor.regions()) != standings.end() ||
          std::ranges::max(acceptor.quorum().replicas()) >= acceptor.regions();
+}
+
+// The last leader's turn is the last. Who goes first varies with the ballot, or restarts in the
+// order of the cluster file would strike each new leader.
+Duration::rep TurnAfter(Ballot last, const Quorum& quorum, VoterId voter) {
+  const std::uint64_t others = quorum.size() - 1;
+  const std::uint64_t turn = quorum.BallotAbove(last, voter) - last - 1;
+  const std::uint64_t shift = last > 1 ? SeedOf({last}) >> 8U : 0;
+  return static_cast<Duration::rep>(turn < others ? (turn + shift) % others : turn);
 }
 
 }  // namespace
@@ -37,8 +47,7 @@ void Campaign::OnVotersChanged(bool led) {
 bool Campaign::Due(Instant now) {
   const Quorum& quorum = acceptor_.quorum();
   const Ballot last = std::max<Ballot>(follower_.ballot(), acceptor_.record().promised());
-  const auto turn =
-      static_cast<Duration::rep>(quorum.BallotAbove(last, acceptor_.voter_id()) - last - 1);
+  const Duration::rep turn = TurnAfter(last, quorum, acceptor_.voter_id());
   // A leader that has restarted comes last, and begins to wait after the others. So a replica that
   // keeps crashing doesn't take the lead back each time. A new run has no leader to wait for, but
   // its replicas still take turns.

@@ -43,4 +43,11 @@ void InboundSession::Tell(std::uint64_t granted_bytes, wire::Feedback& feedback)
   }
 }
 
+bool InboundSession::TellsCuts(const Reach& reach, Instant now, Duration gap) {
+  if (told_cuts_ == reach || now < tell_cuts_at_) return false;
+  told_cuts_ = reach;
+  tell_cuts_at_ = now + gap;
+  return true;
+}
+
 }  // namespace headwater

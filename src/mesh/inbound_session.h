@@ -7,6 +7,7 @@
 #include "mesh/link_estimator.h"
 #include "mesh/packing.h"
 #include "mesh/reassembly.h"
+#include "mesh/routes.h"
 
 namespace headwater {
 
@@ -28,6 +29,9 @@ class InboundSession {
   [[nodiscard]] Instant due() const { return due_; }
   [[nodiscard]] std::uint64_t told_granted_bytes() const { return told_granted_bytes_; }
   void Tell(std::uint64_t granted_bytes, wire::Feedback& feedback);
+  // Whether the peer is to be told of this now. It is then not told again for `gap`.
+  bool TellsCuts(const Reach& reach, Instant now, Duration gap);
+  void RetellCuts() { told_cuts_.reset(); }
 
  private:
   std::uint32_t number_;
@@ -39,6 +43,8 @@ class InboundSession {
   std::uint64_t told_granted_bytes_ = 0;
   std::optional<Duration> untold_delay_;
   Instant due_ = Instant::max();
+  std::optional<Reach> told_cuts_;
+  Instant tell_cuts_at_;
 };
 
 }  // namespace headwater

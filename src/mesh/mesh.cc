@@ -84,6 +84,9 @@ class SocketMesh final : public Mesh {
   }
 
   void Cancel(std::uint64_t group) override { Submit(group); }
+  void Reorder(std::uint64_t group, std::uint64_t order) override {
+    Submit(Sessions::Order{group, order});
+  }
   void SetShare(double share) override { Submit(Sessions::Share{share}); }
   void Charge(double bytes) override { Submit(Sessions::Charge{bytes}); }
   void SetRank(std::uint64_t rank) override { Submit(Sessions::Rank{rank}); }

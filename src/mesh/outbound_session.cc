@@ -40,11 +40,4 @@ void OutboundSession::Meter(std::uint64_t retransmitted_bytes, Duration elapsed)
       (recent_bytes_per_s_ * kRateMemoryS + bytes) / (kRateMemoryS + ToSeconds(elapsed));
 }
 
-bool OutboundSession::TellsCuts(const Reach& reach, Instant now, Duration gap) {
-  if (told_cuts_ == reach || now < tell_cuts_at_) return false;
-  told_cuts_ = reach;
-  tell_cuts_at_ = now + gap;
-  return true;
-}
-
 }  // namespace headwater

@@ -2,12 +2,12 @@
 // peer answers.
 #pragma once
 
-#include <optional>
+#include <algorithm>
+#include <utility>
 
 #include "mesh/item.h"
 #include "mesh/link_estimator.h"
 #include "mesh/packing.h"
-#include "mesh/routes.h"
 #include "mesh/watchdog.h"
 
 namespace headwater {
@@ -26,9 +26,10 @@ class OutboundSession {
   bool OnGrant(std::uint64_t granted_bytes);
   // The receiver can't see what was lost on the way in, so that is spent too.
   void Meter(std::uint64_t retransmitted_bytes, Duration elapsed);
-  // Whether the peer is to be told of this now. It is then not told again for `gap`.
-  bool TellsCuts(const Reach& reach, Instant now, Duration gap);
-  void RetellCuts() { told_cuts_.reset(); }
+  // Whether a Reach that was sent then is the newest. Replies take several connections.
+  bool TakesReach(std::uint64_t sent_ms) {
+    return std::exchange(reach_ms_, std::max(reach_ms_, sent_ms)) <= sent_ms;
+  }
 
   [[nodiscard]] bool HasCredit(std::uint64_t bytes) const {
     return spent_bytes_ + bytes <= granted_bytes_;
@@ -61,8 +62,7 @@ class OutboundSession {
   Instant sent_at_;
   DelayFloor round_trip_;
   Watchdog watchdog_;
-  std::optional<Reach> told_cuts_;
-  Instant tell_cuts_at_;
+  std::uint64_t reach_ms_ = 0;
   Packer packer_;
 };
 

@@ -37,8 +37,9 @@ bool PeerOutbox::Add(Item item, Instant now) {
 std::optional<RegionId> PeerOutbox::Route(Entry& entry) {
   const Item& item = entry.item;
   if (routes_.direct(item.target)) return item.target;
-  const auto [relays, onward, width] = routes_.RelaysTo(item.target, item.origin);
-  if (relays.empty() || (item.origin != self_ && onward >= item.onward)) return std::nullopt;
+  const auto [relays, onward, width] =
+      routes_.RelaysTo(item.target, item.origin, item.origin == self_ ? UINT32_MAX : item.onward);
+  if (relays.empty()) return std::nullopt;
   entry.onward = onward;
   // Parcels are spread, so that no one relay's link pays for the whole cut.
   return item.is_message() ? relays.front() : relays[relay_turn_++ % relays.size()];
@@ -92,6 +93,18 @@ void PeerOutbox::Cancel(std::uint64_t group) {
       if (entry.item.group != group || entry.abandoned_bytes > 0) continue;
       entry.abandoned_bytes = entry.item.body->size() - entry.sent_bytes;
       queue.bytes -= entry.abandoned_bytes;
+    }
+  }
+}
+
+void PeerOutbox::Reorder(std::uint64_t group, std::uint64_t order, Instant now) {
+  const auto moves = [&](const Entry& entry) {
+    return entry.item.group == group && entry.sent_bytes == 0 && entry.item.order != order;
+  };
+  for (RegionId hop = 0; hop < queues_.size(); ++hop) {
+    for (auto& [position, entry] : Extract(hop, moves)) {
+      entry.item.order = order;
+      Place({order, position.second}, std::move(entry), now);
     }
   }
 }

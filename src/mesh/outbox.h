@@ -47,6 +47,7 @@ class PeerOutbox {
   // Returns false if the item was dropped for lack of space.
   bool Add(Item item, Instant now);
   void Cancel(std::uint64_t group);
+  void Reorder(std::uint64_t group, std::uint64_t order, Instant now);
   // Call it after any change to the routes, before a broken session is replaced.
   void Reroute(Instant now);
   void Expire(Instant now);

@@ -25,8 +25,8 @@ struct Detour {
 struct Reach {
   std::set<RegionId> cuts;  // The regions that it can't reach directly,
   std::size_t regions = 0;  // of so many. None until it has said.
-  // Those of them that it reaches by relays.
-  std::map<RegionId, Detour> detours;
+  // Those of them that it reaches by relays: the shortest route, and any that is far wider.
+  std::multimap<RegionId, Detour> detours;
   std::set<RegionId> lossy;  // Its paths to these lose many packets.
 
   friend bool operator==(const Reach&, const Reach&) = default;
@@ -67,12 +67,12 @@ class Routes {
   [[nodiscard]] double width(RegionId peer) const { return neighbours_[peer].bytes_per_s; }
   // The peers that this hub can't reach directly.
   [[nodiscard]] std::set<RegionId> Cuts() const;
-  // For an item from `origin`: the shortest routes, but a hub's own items take one relay more to
-  // get round a thin link. A step needs every parcel, so routes far thinner than the widest are
-  // left out.
-  [[nodiscard]] Relays RelaysTo(RegionId target, RegionId origin) const;
-  // As in Reach. Call it often: it has only those that have stayed the same for a while.
-  std::map<RegionId, Detour> SteadyDetours(Instant now);
+  // For an item from `origin`: the shortest routes, unless longer ones are far wider. Fewer than
+  // `limit` relays follow the neighbour.
+  [[nodiscard]] Relays RelaysTo(RegionId target, RegionId origin,
+                                std::uint32_t limit = UINT32_MAX) const;
+  // As in Reach. Call it often: it has only routes of lengths that have been there for a while.
+  std::multimap<RegionId, Detour> SteadyDetours(Instant now);
 
  private:
   struct Neighbour {
@@ -81,21 +81,17 @@ class Routes {
     double bytes_per_s = 0;
     bool shunned = false;
   };
-  struct Lasting {
-    std::uint32_t relays = 0;
-    Instant since;
-  };
 
   [[nodiscard]] bool IsLossyRelay(RegionId peer, RegionId target) const;
-  // The relays after `peer` on the way to `target`, and the width with its own link. Empty if it
-  // has no route.
-  [[nodiscard]] std::optional<Detour> Onward(RegionId peer, RegionId target) const;
-  // Of the routes that have at least so many relays after the neighbour.
-  [[nodiscard]] Relays Shortest(RegionId target, RegionId origin, std::uint32_t least) const;
+  // For each route of `peer`: the relays after it, and the width with its own link.
+  [[nodiscard]] std::vector<Detour> Onward(RegionId peer, RegionId target) const;
+  // Shortest first. A step needs every parcel, so routes far thinner than the widest of their
+  // length are left out.
+  [[nodiscard]] std::vector<Relays> ByLength(RegionId target, RegionId origin) const;
 
   RegionId self_;
   std::vector<Neighbour> neighbours_;
-  std::map<RegionId, Lasting> detours_;
+  std::map<std::pair<RegionId, std::uint32_t>, Instant> since_;  // By target and relays.
   std::set<RegionId> lossy_;
 };
 

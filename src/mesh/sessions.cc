@@ -93,6 +93,8 @@ void Sessions::Submit(std::vector<Request> requests) {
         Add(std::move(*item));
       } else if (const auto* group = std::get_if<std::uint64_t>(&request)) {
         traffic_.Cancel(*group);
+      } else if (const Order* order = std::get_if<Order>(&request)) {
+        traffic_.Reorder(order->group, order->value);
       } else if (const Charge* charge = std::get_if<Charge>(&request)) {
         traffic_.Charge(charge->bytes);
       } else if (const Share* share = std::get_if<Share>(&request)) {

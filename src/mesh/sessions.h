@@ -28,9 +28,13 @@ class Sessions final : private Carrier {
   struct Rank {
     std::uint64_t value = 0;  // As in Mesh::SetRank.
   };
-  // An item to send, a group to cancel, a charge, or a new share, rank or cluster file.
-  using Request =
-      std::variant<Item, std::uint64_t, Charge, Share, Rank, std::shared_ptr<const ClusterConfig>>;
+  struct Order {
+    std::uint64_t group = 0;
+    std::uint64_t value = 0;
+  };
+  // An item to send, a group to cancel or reorder, a charge, or a new share, rank or cluster file.
+  using Request = std::variant<Item, std::uint64_t, Order, Charge, Share, Rank,
+                               std::shared_ptr<const ClusterConfig>>;
 
   struct Outputs {
     std::function<void(Item)> on_item;

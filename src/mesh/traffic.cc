@@ -71,11 +71,8 @@ void Traffic::Reconfigure(const ClusterConfig& config) {
   for (RegionId id = 0; id < peers_.size(); ++id) {
     Peer& peer = peers_[id];
     peer.budget_bytes_per_s = budgets.emplace_back(BytesPerSecond(config, id));
-    if (peer.out) {
-      peer.out->RetellCuts();
-    } else {
-      routes_.SetWidth(id, peer.budget_bytes_per_s);
-    }
+    if (peer.in) peer.in->RetellCuts();
+    if (!peer.out) routes_.SetWidth(id, peer.budget_bytes_per_s);
   }
   max_queue_bytes_ = MaxQueueBytes(config);
   handshakes_.Reconfigure(budgets);
@@ -127,6 +124,7 @@ void Traffic::CloseOutbound(RegionId peer) {
   peers_[peer].out.reset();
   peers_[peer].path.OnClosed();
   routes_.SetDirect(peer, std::nullopt);
+  routes_.SetReach(peer, {});
   outbox_.Reroute(now_);
 }
 
@@ -357,10 +355,10 @@ void Traffic::AdvertiseCuts() {
       reach.cuts.insert(peer);
   }
   for (RegionId peer = 0; peer < peers_.size(); ++peer) {
-    auto& out = peers_[peer].out;
+    auto& in = peers_[peer].in;
     // When many peers come or go, every hub has news for every other at once.
-    if (!out || !egress_.AllowsUrgent() || !carrier_.HasRoom(peer, Path::kControl) ||
-        !out->TellsCuts(reach, now_, handshakes_.TimeFor(peer, kSmallFrameBytes))) {
+    if (!in || !egress_.AllowsUrgent() || !MayReply(peer) ||
+        !in->TellsCuts(reach, now_, handshakes_.TimeFor(peer, kSmallFrameBytes))) {
       continue;
     }
     wire::Frame frame;
@@ -369,10 +367,12 @@ void Traffic::AdvertiseCuts() {
     told.mutable_lossy()->Add(reach.lossy.begin(), reach.lossy.end());
     told.set_regions(reach.regions);
     for (const auto& [region, detour] : reach.detours) {
-      (*told.mutable_detours())[region] = detour.relays;
-      (*told.mutable_detour_widths())[region] = std::ilogb(detour.width);
+      wire::Reach::Detour& route = *told.add_detours();
+      route.set_region(region);
+      route.set_relays(detour.relays);
+      route.set_width(std::ilogb(detour.width));
     }
-    Emit(peer, Path::kControl, std::move(frame));
+    Reply(peer, std::move(frame));
   }
 }
 
@@ -389,6 +389,8 @@ void Traffic::OnReply(RegionId peer, const wire::Frame& frame, Path path) {
   const bool probe = path == Path::kControl && frame.pong_us() != 0;
   NoteDelay(peer, frame, probe);
   if (frame.has_feedback()) OnFeedback(peer, frame.feedback(), probe);
+  if (auto& out = peers_[peer].out; out && frame.has_reach() && out->TakesReach(frame.sent_ms()))
+    OnReach(peer, frame.reach());
   const auto age_us = static_cast<std::uint64_t>((now_ - start_) / 1us);
   if (!probe || frame.pong_us() > age_us) return;
   peers_[peer].out.value().OnRoundTrip(now_, (age_us - frame.pong_us()) * 1us);
@@ -410,9 +412,6 @@ Status Traffic::OnFrame(RegionId peer, const wire::Frame& frame, Bytes body) {
   peers_[peer].in.value().OnFrame(NoteDelay(peer, frame, false));
   granter_.Report(peer, frame.spent_bytes(), frame.wanted_bytes(), ingress_);
   if (frame.has_feedback()) OnFeedback(peer, frame.feedback(), false);
-  if (frame.has_reach()) {
-    if (Status status = OnReach(peer, frame.reach()); !status.ok()) return status;
-  }
   if (frame.ping_us() != 0) {
     wire::Frame pong;
     pong.set_pong_us(frame.ping_us());
@@ -421,24 +420,20 @@ Status Traffic::OnFrame(RegionId peer, const wire::Frame& frame, Bytes body) {
   return frame.has_chunk() ? OnChunk(peer, frame.chunk(), std::move(body)) : Status();
 }
 
-Status Traffic::OnReach(RegionId peer, const wire::Reach& reach) {
+void Traffic::OnReach(RegionId peer, const wire::Reach& reach) {
   Reach heard{.regions = reach.regions(), .lossy = {reach.lossy().begin(), reach.lossy().end()}};
+  for (const wire::Reach::Detour& detour : reach.detours()) {
+    const auto relays = std::clamp<std::uint32_t>(detour.relays(), 1, kMaxRegions - 1);
+    heard.detours.emplace(detour.region(), Detour{relays, std::exp2(detour.width())});
+  }
   for (const RegionId cut : reach.unreachable()) {
-    if (cut >= kMaxRegions) return Error{ErrorCode::kInvalid, "malformed frame: no such region"};
     heard.cuts.insert(cut);
-    if (const auto detour = reach.detours().find(cut); detour != reach.detours().end()) {
-      Detour& route = heard.detours[cut];
-      route.relays = std::clamp<std::uint32_t>(detour->second, 1, kMaxRegions - 1);
-      const auto& widths = reach.detour_widths();
-      if (widths.contains(cut)) route.width = std::exp2(widths.at(cut));
-    }
     if (cut >= peers_.size()) continue;
     const auto& out = peers_[cut].out;
     if (out && now_ - out->sent_at() >= kRecheckGap) SendPing(cut, Path::kControl);
   }
   routes_.SetReach(peer, std::move(heard));
   cuts_changed_ = true;
-  return {};
 }
 
 Status Traffic::OnChunk(RegionId peer, const wire::Chunk& chunk, Bytes body) {
@@ -481,8 +476,12 @@ void Traffic::SendFeedback() {
   }
 }
 
+bool Traffic::MayReply(RegionId peer) const {
+  return !egress_.full() && carrier_.HasRoom(peer, Path::kReply);
+}
+
 void Traffic::Reply(RegionId peer, wire::Frame frame) {
-  if (egress_.full() || !carrier_.HasRoom(peer, Path::kReply)) return;
+  if (!MayReply(peer)) return;
   Annotate(peer, frame);
   egress_.Spend(static_cast<double>(StreamBytes(frame, 0)));
   carrier_.Carry(peer, Path::kReply, std::move(frame), nullptr, {});

@@ -66,6 +66,7 @@ class Traffic {
   // Returns false if the item was dropped for lack of space.
   bool Add(Item item) { return outbox_.Add(std::move(item), now_); }
   void Cancel(std::uint64_t group) { outbox_.Cancel(group); }
+  void Reorder(std::uint64_t group, std::uint64_t order) { outbox_.Reorder(group, order, now_); }
 
   void OpenOutbound(RegionId peer, std::uint32_t session, Duration round_trip);
   void CloseOutbound(RegionId peer);
@@ -133,11 +134,12 @@ class Traffic {
   void Emit(RegionId peer, Path path, wire::Frame frame, Blob owner = nullptr, ByteView body = {});
   void OnFeedback(RegionId peer, const wire::Feedback& feedback, bool probe);
 
-  Status OnReach(RegionId peer, const wire::Reach& reach);
+  void OnReach(RegionId peer, const wire::Reach& reach);
   Status OnChunk(RegionId peer, const wire::Chunk& chunk, Bytes body);
   // Returns how much later than usual the frame came, if that can be told.
   std::optional<Duration> NoteDelay(RegionId peer, const wire::Frame& frame, bool probe);
   void SendFeedback();
+  [[nodiscard]] bool MayReply(RegionId peer) const;
   void Reply(RegionId peer, wire::Frame frame);
   void Annotate(RegionId peer, wire::Frame& frame);
 

@@ -23,7 +23,7 @@ struct Parcel {
   Blob body;
   Lane lane = Lane::kLive;
   std::uint64_t order = 0;  // In a lane, the lowest goes first, across all peers that have room.
-  std::uint64_t group = 0;  // For Cancel.
+  std::uint64_t group = 0;  // For Cancel and Reorder.
 };
 
 struct LinkState {
@@ -44,12 +44,14 @@ class Wan {
  public:
   virtual ~Wan() = default;
 
-  // Goes ahead of all parcels.
+  // Goes ahead of all parcels. A large one is dropped if the same bytes are still on their way.
   virtual void Send(RegionId to, std::string message) = 0;
   // Does nothing if a parcel with the same header is still on its way to that peer.
   virtual void Send(RegionId to, Parcel parcel) = 0;
   // Forgets the group's parcels that haven't begun to leave, and the rest of those in kCatchUp.
   virtual void Cancel(std::uint64_t group) = 0;
+  // Gives that order to the group's parcels that haven't begun to leave.
+  virtual void Reorder(std::uint64_t /*group*/, std::uint64_t /*order*/) {}
   // Of the region's budget, each way. It starts as an equal share among the hub's stripes.
   virtual void SetShare(double /*share*/) {}
 

@@ -3,9 +3,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <cmath>
+#include <numeric>
+#include <random>
 #include <set>
-
-#include "main/known_bug.h"
 
 namespace headwater {
 namespace {
@@ -100,7 +101,8 @@ TEST_F(OutboxTest, IgnoresAParcelThatIsStillOnItsWay) {
 
 TEST_F(OutboxTest, IgnoresALargeMessageThatIsStillOnItsWay) {
   const auto add = [this](std::size_t chunks) {
-    Add(1, "", 0, wire::LARGE_MESSAGE, chunks * kChunk);
+    const Blob body = MakeBlob(Bytes(chunks * kChunk, std::byte{1}));
+    outbox_.Add({.target = 1, .priority = wire::LARGE_MESSAGE, .body = body}, now_);
   };
   add(10);
   Next();
@@ -112,6 +114,19 @@ TEST_F(OutboxTest, IgnoresALargeMessageThatIsStillOnItsWay) {
   now_ += 150ms;
   add(10);
   EXPECT_THAT(Drain(), ElementsAre(">1"));
+}
+
+TEST_F(OutboxTest, ReorderMovesOnlyItsGroupAndNothingThatHasBegun) {
+  Add(1, "begun", 1, wire::LIVE, 2 * kChunk);
+  Add(1, "moved", 1);
+  Add(2, "other", 2);
+  Add(2, "last", 4);
+  Next();
+  outbox_.Reorder(1, 3, now_);
+  Add(1, "moved", 1);
+  EXPECT_EQ(Next()->chunk.offset(), kChunk);
+  EXPECT_THAT(Drain(), ElementsAre("other>2", "moved>1", "last>2"));
+  EXPECT_EQ(outbox_.live_backlog_bytes(), 0);
 }
 
 TEST_F(OutboxTest, CancelSparesOtherGroupsAndWhatHasBegun) {
@@ -212,7 +227,7 @@ TEST_F(OutboxTest, AThinRelayIsUsedOnlyIfThereIsNoWiderOne) {
   EXPECT_THAT(Drain(), ElementsAre("c>2"));
 }
 
-TEST_F(OutboxTest, OneMoreRelayIsTakenToGetRoundAThinOne) {
+TEST_F(OutboxTest, MoreRelaysAreTakenToGetRoundAThinOne) {
   routes_.SetReach(2, {.regions = 4});
   routes_.SetWidth(2, 40e3);
   routes_.SetWidth(3, 2500e3);
@@ -225,42 +240,116 @@ TEST_F(OutboxTest, OneMoreRelayIsTakenToGetRoundAThinOne) {
   };
   EXPECT_THAT(way({1, 2500e3}), ::testing::Pair(3, 1));
   EXPECT_THAT(way({1, 40e3}), ::testing::Pair(2, 0)) << "its own route is as thin";
-  EXPECT_THAT(way({2, 2500e3}), ::testing::Pair(2, 0)) << "its route may lead back here";
+  EXPECT_THAT(way({2, 2500e3}), ::testing::Pair(3, 2));
+  EXPECT_THAT(way({2, 32768}), ::testing::Pair(2, 0)) << "its route leads back here";
 }
 
-// Wide hubs in a chain, and a thin one that reaches them all. Returns the first one's relays to the
-// last, once all have told each other their routes.
-std::vector<RegionId> RelaysAlongAChainOf(std::size_t length) {
-  const auto thin = static_cast<RegionId>(length);
-  std::vector<Routes> hubs;
-  for (RegionId self = 0; self <= thin; ++self) {
-    Routes& routes = hubs.emplace_back(self, length + 1);
-    for (RegionId peer = 0; peer <= thin; ++peer) {
-      const bool linked = self == thin || peer == thin || self == peer + 1 || peer == self + 1;
-      if (peer == self || !linked) continue;
-      routes.SetDirect(peer, 100ms);
-      routes.SetWidth(peer, peer == thin ? 40e3 : 1250e3);
+// Hubs that tell each other their routes five times a second.
+class Map {
+ public:
+  explicit Map(std::vector<double> widths) : widths_(std::move(widths)) {
+    for (RegionId self = 0; self < widths_.size(); ++self) hubs_.emplace_back(self, widths_.size());
+  }
+
+  void Link(RegionId from, RegionId to, bool works = true) {
+    hubs_[from].SetDirect(to, works ? std::optional<Duration>(100ms) : std::nullopt);
+    hubs_[from].SetWidth(to, widths_[to]);
+  }
+
+  void Run(Duration duration) {
+    for (const Instant end = now_ + duration; now_ < end; now_ += 200ms) {
+      std::vector<Reach> told;
+      told.reserve(hubs_.size());
+      for (Routes& hub : hubs_) told.push_back({hub.Cuts(), hubs_.size(), hub.SteadyDetours(now_)});
+      for (Routes& hub : hubs_) {
+        for (RegionId peer = 0; peer < hubs_.size(); ++peer) hub.SetReach(peer, told[peer]);
+      }
     }
   }
-  for (Instant now; now < Instant() + 30s; now += 1s) {
-    for (RegionId self = 0; self <= thin; ++self) {
-      const Reach reach{hubs[self].Cuts(), length + 1, hubs[self].SteadyDetours(now)};
-      for (Routes& routes : hubs) routes.SetReach(self, reach);
+
+  // The relays that an item passes. Nothing if it doesn't arrive.
+  [[nodiscard]] std::optional<std::vector<RegionId>> Way(RegionId from, RegionId to) const {
+    std::vector<RegionId> way;
+    std::uint32_t limit = UINT32_MAX;
+    for (RegionId at = from; !hubs_[at].direct(to); at = way.back()) {
+      const Relays relays = hubs_[at].RelaysTo(to, from, limit);
+      if (relays.neighbours.empty()) return std::nullopt;
+      way.push_back(relays.neighbours.front());
+      limit = relays.onward;
+    }
+    return way;
+  }
+
+  [[nodiscard]] const Routes& hub(RegionId self) const { return hubs_[self]; }
+
+ private:
+  std::vector<double> widths_;
+  std::vector<Routes> hubs_;
+  Instant now_;
+};
+
+TEST(Routes, AWideChainOfAnyLengthBeatsAThinRelayUntilItBreaks) {
+  for (RegionId thin = 4; thin <= 8; ++thin) {
+    std::vector<double> widths(thin, 1250e3);
+    widths.push_back(40e3);
+    Map map(widths);
+    for (RegionId self = 0; self < thin; ++self) {
+      for (const RegionId peer : {RegionId(self + 1), thin}) {
+        map.Link(self, peer);
+        map.Link(peer, self);
+      }
+    }
+    map.Run(30s);
+    std::vector<RegionId> chain(thin - 2);
+    std::iota(chain.begin(), chain.end(), 1);
+    EXPECT_EQ(map.Way(0, thin - 1), chain);
+    map.Link(thin - 2, thin - 1, /*works=*/false);
+    map.Run(3s);
+    EXPECT_EQ(map.Way(0, thin - 1), std::vector{thin});
+  }
+}
+
+TEST(Routes, DrawnLinksGiveEveryRouteThatThereIsAndNoOther) {
+  for (std::uint32_t seed = 0; seed < 100; ++seed) {
+    std::mt19937 random(seed);
+    std::vector<double> widths(3 + random() % 6);
+    for (double& width : widths) width = 40e3 * std::pow(5, random() % 3);
+    Map map(widths);
+    for (int change = 0; change < 3; ++change) {
+      std::set<std::pair<RegionId, RegionId>> reached;
+      for (RegionId from = 0; from < widths.size(); ++from) {
+        for (RegionId to = 0; to < widths.size(); ++to) {
+          const bool works = from != to && random() % 3 == 0;
+          map.Link(from, to, works);
+          if (works) reached.emplace(from, to);
+        }
+      }
+      for (RegionId by = 0; by < widths.size(); ++by) {
+        for (const auto& [from, first] : std::set(reached)) {
+          for (RegionId to = 0; to < widths.size() && first == by; ++to) {
+            if (reached.contains({by, to})) reached.emplace(from, to);
+          }
+        }
+      }
+      map.Run(30s);
+      for (RegionId from = 0; from < widths.size(); ++from) {
+        for (RegionId to = 0; to < widths.size(); ++to) {
+          if (from == to) continue;
+          const auto way = map.Way(from, to);
+          ASSERT_EQ(way.has_value(), reached.contains({from, to})) << seed;
+          ASSERT_EQ(
+              map.hub(from).direct(to) || !map.hub(from).RelaysTo(to, from).neighbours.empty(),
+              way.has_value())
+              << seed;
+          ASSERT_TRUE(!way || std::set(way->begin(), way->end()).size() == way->size()) << seed;
+        }
+      }
     }
   }
-  return hubs[0].RelaysTo(thin - 1, /*origin=*/0).neighbours;
-}
-
-TEST(Routes, AWideChainOfOneRelayMoreBeatsAThinRelay) {
-  EXPECT_THAT(RelaysAlongAChainOf(4), ElementsAre(1));
-}
-
-TEST(Routes, KnownBugAWideChainOfTwoRelaysMoreBeatsAThinRelay) {
-  KnownBug([&] { EXPECT_THAT(RelaysAlongAChainOf(5), ElementsAre(1)); });
 }
 
 // A hub that keeps crashing shortens the route for a moment, each time that it starts.
-TEST(Routes, KnownBugADetourStaysOnOfferWhenAShorterOneAppears) {
+TEST(Routes, ADetourStaysOnOfferWhenAShorterOneAppears) {
   Routes routes(0, 6);
   routes.SetDirect(1, 100ms);
   routes.SetReach(1, {{3, 4, 5}, 6, {{3, {1, 32768}}}});
@@ -268,7 +357,7 @@ TEST(Routes, KnownBugADetourStaysOnOfferWhenAShorterOneAppears) {
   ASSERT_TRUE(routes.SteadyDetours(Instant() + 3s).contains(3));
   routes.SetDirect(5, 100ms);
   routes.SetReach(5, {{}, 6, {}});
-  KnownBug([&] { EXPECT_TRUE(routes.SteadyDetours(Instant() + 4s).contains(3)); });
+  EXPECT_TRUE(routes.SteadyDetours(Instant() + 4s).contains(3));
 }
 
 TEST(Routes, ALossyPathIsGivenUpOnlyForASoundRelay) {
@@ -294,7 +383,7 @@ TEST(Routes, ADetourIsOfferedWithTheWidthOfItsThinnestRelay) {
   routes.SetReach(1, {{3, 4, 5}, 6, {{3, {1, 32768}}}});
   routes.SteadyDetours({});
   EXPECT_EQ(routes.SteadyDetours(Instant() + 3s),
-            (std::map<RegionId, Detour>{{2, {1, 2097152}}, {3, {2, 32768}}}));
+            (std::multimap<RegionId, Detour>{{2, {1, 2097152}}, {3, {2, 32768}}}));
 }
 
 }  // namespace

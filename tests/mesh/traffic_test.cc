@@ -122,6 +122,11 @@ class TrafficTest : public ::testing::Test {
     return bytes / ToSeconds(duration) / kBudgetBytesPerS;
   }
 
+  void CloseOneWay(RegionId from, RegionId to) {
+    hubs_[from].traffic.CloseOutbound(to);
+    hubs_[to].traffic.CloseInbound(from);
+  }
+
   // Only each hub and the next stay linked.
   void LeaveAChain() {
     Run(2s);
@@ -306,6 +311,30 @@ TEST_F(TrafficTest, AChainOfHubsCarriesTrafficFromEndToEnd) {
   Flood(4, 0);
   Run(3s);
   EXPECT_GT(Run(5s), 0.8);
+}
+
+TEST_F(TrafficTest, AHubThatCannotDialOutRelaysNothing) {
+  Run(2s);
+  CloseOneWay(0, 1);
+  for (const RegionId peer : {0, 1, 3, 4}) CloseOneWay(2, peer);
+  Run(2s);
+  hubs_[0].traffic.Add({0, 1, wire::SMALL_MESSAGE, 0, {}, "", MakeBlob(Bytes(10, std::byte{1}))});
+  Run(1s);
+  EXPECT_EQ(hubs_[1].received_bytes, 10);
+}
+
+TEST_F(TrafficTest, NewHubsFindTheirRoutesRoundAOneWayRing) {
+  flights_.clear();
+  hubs_.clear();
+  for (RegionId self = 0; self < regions_; ++self) {
+    Traffic& traffic = hubs_.emplace_back(*this, self, config_).traffic;
+    traffic.OpenOutbound((self + 1) % regions_, 1, 200ms);
+    traffic.OpenInbound((self + regions_ - 1) % regions_, 1);
+  }
+  Run(10s);
+  hubs_[1].traffic.Add({1, 0, wire::SMALL_MESSAGE, 0, {}, "", MakeBlob(Bytes(10, std::byte{1}))});
+  Run(1s);
+  EXPECT_EQ(hubs_[0].received_bytes, 10);
 }
 
 TEST_F(TrafficTest, NoRouteOutlastsTheHubAtTheEndOfAChain) {

@@ -1,7 +1,6 @@
 // What a run keeps while machines fail all over it, in virtual time.
 #include <gtest/gtest.h>
 
-#include "main/known_bug.h"
 #include "pace/paced_run.h"
 
 namespace headwater::sim {
@@ -28,8 +27,7 @@ TEST(Churn, VersionsGoOnAndMostWorkCountsWhileEachRegionKeepsLosingWorkers) {
   EXPECT_GT(counted / (kRegions * kTokensS * (kEndS - 100)), 0.55);
 }
 
-// While the hubs restart by turns. With a stride of 1, that is the order in which they come to
-// lead.
+// While the hubs restart by turns. With a stride of 1, that is the order of the cluster file.
 std::uint64_t VersionsAfterACut(double cut_s, std::uint32_t restarts = 9,
                                 std::uint32_t stride = 1) {
   constexpr double kCutAtS = 60;
@@ -49,11 +47,11 @@ TEST(Churn, VersionsStartAgainAfterAnOutageIfNotEveryRestartIsOfTheLeader) {
   EXPECT_GE(VersionsAfterACut(90, /*restarts=*/14, /*stride=*/4), 4);
 }
 
-TEST(Churn, KnownBugVersionsStartAgainAfterAnOutage) {
-  ASSERT_GE(VersionsAfterACut(0), 4);
-  const std::uint64_t versions = VersionsAfterACut(90);
-  KnownBug([&] { EXPECT_GE(versions, 4); });
+TEST(Churn, VersionsGoOnWhileHubsRestartInTheOrderOfTheClusterFile) {
+  EXPECT_GE(VersionsAfterACut(0), 6);
 }
+
+TEST(Churn, VersionsStartAgainAfterAnOutage) { EXPECT_GE(VersionsAfterACut(90), 4); }
 
 }  // namespace
 }  // namespace headwater::sim

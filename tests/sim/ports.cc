@@ -214,6 +214,12 @@ void SimWan::Cancel(std::uint64_t group) {
   std::erase_if(queue_, [group](const auto& queued) { return queued.second.group == group; });
 }
 
+void SimWan::Reorder(std::uint64_t group, std::uint64_t order) {
+  for (auto& [to, parcel] : queue_) {
+    if (parcel.group == group) parcel.order = order;
+  }
+}
+
 LinkState SimWan::link() const {
   LinkState state{.bytes_per_s = RateOf(place_.region())};
   for (const auto& [to, parcel] : queue_) {

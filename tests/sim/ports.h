@@ -78,6 +78,7 @@ class SimWan : public Wan {
   void Send(RegionId to, std::string message) override;
   void Send(RegionId to, Parcel parcel) override;
   void Cancel(std::uint64_t group) override;
+  void Reorder(std::uint64_t group, std::uint64_t order) override;
   void SetShare(double share) override;
   [[nodiscard]] LinkState link() const override;
 

@@ -34,6 +34,7 @@ void Scatter::Cancel(const DeltaId& delta) {
 }
 
 void Scatter::Follow(const proto::Agenda& agenda) {
+  std::uint64_t next_version = agenda.next_version();
   for (auto& [id, delta] : deltas_) {
     delta.follows_agenda = false;
     const proto::Cut* cut = CutHolding(agenda, id);
@@ -43,8 +44,14 @@ void Scatter::Follow(const proto::Agenda& agenda) {
     // It is in a version that this hub has yet to hear of, or is about to be refused.
     if (cut == nullptr && agenda.chosen_version() > context_.book.version()) continue;
     delta.follows_agenda = true;
-    // A cut that is made again may take it sooner, and that step's slices must not go first.
-    if (cut != nullptr) delta.aimed_version = std::min(delta.aimed_version, cut->version());
+    // A cut that is made again may take it sooner, or pass it over. Off the beat, a delta gets into
+    // a cut only once it has arrived, so it must not give way for ever.
+    if (cut != nullptr) {
+      Aim(id, delta, cut->version());
+    } else if (!agenda.off_beat()) {
+      Aim(id, delta, std::max(delta.aimed_version, next_version));
+      next_version = delta.aimed_version + 1;
+    }
     for (std::uint32_t shard = 0; shard < delta.pieces.size(); ++shard) {
       const RegionId owner = owners[static_cast<int>(shard)];
       const std::optional<RegionId> former = std::exchange(delta.sent_to[shard], owner);
@@ -52,6 +59,14 @@ void Scatter::Follow(const proto::Agenda& agenda) {
       if (former) context_.wan.Cancel(PieceGroup(id.sequence, shard));
       Send(id, delta, shard, owner);
     }
+  }
+}
+
+void Scatter::Aim(const DeltaId& id, Outgoing& delta, std::uint64_t version) {
+  if (std::exchange(delta.aimed_version, version) == version) return;
+  for (std::uint32_t shard = 0; shard < delta.pieces.size(); ++shard) {
+    context_.wan.Reorder(PieceGroup(id.sequence, shard),
+                         PieceOrder(version, shard, context_.regions()));
   }
 }
 

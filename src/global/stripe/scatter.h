@@ -30,6 +30,8 @@ class Scatter {
   };
 
   void Cancel(const DeltaId& delta);
+  // Gives its pieces that version's place in the queue.
+  void Aim(const DeltaId& id, Outgoing& delta, std::uint64_t version);
   void Send(const DeltaId& id, const Outgoing& delta, std::uint32_t shard, RegionId owner);
 
   const StripeContext& context_;
