@@ -500,7 +500,7 @@ Of 93 such closings in `history_test` and the simulator, 85 were within 0.0005 o
 | A region that misses a short heal | The expected failure had lost the heals of 5 and 6 s | It has them again |
 | A restarted hub takes back no counts | One reset for each refused update | A second case allows none. Its `max_staleness` of 200 rules out a refusal |
 | `status` names a removed region | It asked one hub | It asks each hub, and then whichever the command picks |
-| A burst of models, under ASan | 170 rounds in 60 s, which that build's unoptimized codec could miss | There alone, each 17 rounds have 60 s. That is looser, and no build with ASan has run it yet. Other builds are unchanged |
+| A burst of models, under ASan | 170 rounds in 60 s, which that build's unoptimized codec could miss | There alone, each 17 rounds have 60 s. That is looser. It passed with that codec unoptimized under UBSan, and no build with ASan has run it yet. Other builds are unchanged |
 | `test_exactly_once.py` | It failed on a slow machine | It leaves out [work that only a slow machine applies](unsteady-tests.md#the-marks-of-discounted-work) |
 
 These stay as they are.
@@ -518,3 +518,17 @@ These stay as they are.
 
 `OutboxTest.OneMoreRelayIsTakenToGetRoundAThinOne` required the thin relay if the wide route had two relays more, which [was the bug](bugs/thin-relay-beats-wide-chain.md).
 As `MoreRelaysAreTakenToGetRoundAThinOne`, it requires the wide route there, and the thin relay if the longer route leads back to it.
+
+### All of the simulator's mutants
+
+All 96 were run at ddc60cb1, each on the suite's own seeds or by the test program that it names. 91 were caught. Two of those came late: at seed 2,057 of 3,000, and at 178 of 300.
+
+| Mutant | Why it survived | Now |
+|---|---|---|
+| `an-outage-pays-out-twice` | A later step sets the carry anew, so the mutant changed nothing | It doubles the final carry. Seed 1 catches it |
+| `checkpoint-without-momentum` | The check for flipped bits turns the wrong copy down, and the checkpoint is replayed from disk | The momentum is lost when a checkpoint is loaded. Seed 1 catches it |
+| `a-kept-model-may-be-of-any-history` | The stripe took the wrong model, but the head then saw a wrong digest and rebuilt. The test watched only the head | The test also watches the stripe |
+| `keep-a-superseded-epoch` | The simulator misses it in 3,000 seeds | `Recovery.EachNewDiskAnnouncesALaterEpoch` catches it |
+| `a-rival-stops-when-a-head-recovers` | Not known | `Restarts.ASpareServesNoVersionFromBeforeItsGrant` catches it |
+
+The first two and the last were stopped after 80 to 150 s of a core, before the suite's last seed. The causes of the first two are from reading.

@@ -421,6 +421,21 @@ TEST(Recovery, TwoMachinesThatLearnTheSamePastAnnounceDifferentEpochs) {
   EXPECT_EQ(announced.size(), 3);
 }
 
+TEST(Recovery, EachNewDiskAnnouncesALaterEpoch) {
+  ScriptedCluster cluster(3, 3);
+  cluster.Boot();
+  std::uint64_t last = 0;
+  for (int life = 0; life < 3; ++life) {
+    cluster.Start(1, DiskTrust::kNone);
+    cluster.Run(3);
+    EXPECT_TRUE(cluster[1].voting());
+    proto::AcceptorRecord record;
+    ASSERT_TRUE(record.ParseFromString(cluster.hub(1).disk.acceptor));
+    EXPECT_GT(record.epoch(), last);
+    last = record.epoch();
+  }
+}
+
 TEST(Recovery, TwoRegionsThatGoBackToReplacedDisksWaitForOneThatVoted) {
   ScriptedCluster cluster(3, 3);
   cluster.Boot();
