@@ -44,6 +44,14 @@ A later independent test found two more orders of stops.
 - The voters stopped just after a spare had its grant. The old head waited a minute for it to be stocked, and exited with 1. A head that has handed over no longer hears the other regions, so its heir now tells it when it lacks a majority.
   The head then ends as if no spare had come (`test_a_head_that_has_handed_over_ends_well_if_the_majority_then_goes`).
 
+The same test stopped all heads while each fsync took 400 ms, and two votes moved at once. There were two ways out of turn.
+
+- A stopping head took any stall of 5 s for a hung disk. It now needs one of 30 s. That alone mended none of 3 runs.
+- A head whose disk had been slow for 30 s gave its stripe to a spare that seemed quicker. It now asks for a turn for that too, and leaves it to the stop if it is being stopped. 5 of 5 runs then passed.
+  At first a head that was too stalled to ask never went, which `test_a_spare_replaces_a_head_whose_fsync_takes_longer_than_a_period` caught. Such a head now goes after a stall of 10 s, and that test takes about 20 s longer.
+
+Only a test of `Placement` covers this, since the case takes minutes and depends on timing. Disks that hang on most voters at once still count as crashes.
+
 **Cost.** A stop takes a round trip longer. Stopping a whole run machine by machine, with each head before its spare, took 25 s longer.
 
 **What is left.** Heads that crash can't queue, and no fix is possible for them. Let the heads of a and b be gone, and their spares hear c. Either the heads are dead, or they choose versions behind a cut, as P7 demands.

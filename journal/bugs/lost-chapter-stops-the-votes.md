@@ -15,3 +15,13 @@
 **Cost.** One more record in format 5, only on a disk that has yet to fetch chapters.
 
 **What is left.** A new disk waits for that chapter, and never votes. It can't tell an entry that is gone from one whose holder is down. The end of that test is expected to fail for this.
+
+A test of the operator's tools suspected that one flipped bit on the last hub's disk blocks everything. In a run of 1,304 versions:
+
+| The bit is in | `verify --export` and `export --allow-old` | `backup --allow-old` |
+|---|---|---|
+| The snapshot | The newest version | The newest version |
+| A chapter | The newest version | Fails, as it adds up every entry |
+| An entry after the snapshot | Version 1,184, from before that entry | The same |
+
+`test_the_last_hub_gives_its_model_despite_a_damaged_old_entry` is expected to fail for the backup. Left to try: take the sites' totals from the hub's snapshot.

@@ -73,6 +73,10 @@ class RunningHead final : private HubView, public StripeHost {
     }
     MindCrew();
     const HeadLife::Facts facts = Facts();
+    if (!facts.stalled) unstalled_at_ = Clock::now();
+    // A stop hands the stripe over by itself, and loses no work.
+    assignment().peers.OnTurn(!wants_turn_ &&
+                              (has_turn_ || HasStalledFor(VoteMover::kTimeToReturn)));
     std::unique_lock lock(mutex_);
     const HeadLife::Effects effects = life_.OnTick(facts, Clock::now());
     if (effects.aside && region_) region_->SetAside(*effects.aside);
@@ -85,7 +89,7 @@ class RunningHead final : private HubView, public StripeHost {
 
   bool AskForTurn() override {
     wants_turn_ = true;
-    return has_turn_ || Stall();
+    return has_turn_ || HasStalledFor(VoteMover::kTimeToTakeOver / 2);
   }
 
   void Leave() override { Finish(/*returns=*/false); }
@@ -101,6 +105,12 @@ class RunningHead final : private HubView, public StripeHost {
     Control([this, returns] { head_->Leave(returns); });
     const std::scoped_lock lock(mutex_);
     life_.OnLeave();
+  }
+
+  // A slow disk stalls it again and again, and yet it votes. Only in a long stall can't it even
+  // ask.
+  [[nodiscard]] bool HasStalledFor(Duration time) const {
+    return Clock::now() >= unstalled_at_.load() + time;
   }
 
   void MindCrew() {
@@ -265,7 +275,7 @@ class RunningHead final : private HubView, public StripeHost {
     if (assignment().options.has_spares() && !head_->serving()) {
       if (const auto others = assignment().peers.ShownElsewhere()) head_->OnShownElsewhere(*others);
     }
-    if (wants_turn_) head_->AskForTurn();
+    head_->AskForTurn(wants_turn_ || assignment().peers.PrefersSpare());
     head_->OnTick();
     SettleAll();
     has_turn_ = head_->has_turn();
@@ -562,6 +572,7 @@ class RunningHead final : private HubView, public StripeHost {
   std::atomic<std::uint64_t> origin_ = 0;
   std::atomic<bool> wants_turn_ = false;
   std::atomic<bool> has_turn_ = false;
+  std::atomic<Instant> unstalled_at_ = Clock::now();
   Lines lines_;  // Of the last shift.
 
   std::mutex mutex_;                     // For the next four.

@@ -187,6 +187,22 @@ def test_commands_read_around_each_hubs_damage(run):
     assert len(indices) > 1200
 
 
+def test_the_last_hub_gives_its_model_despite_a_damaged_old_entry(run, tmp_path):
+    newest = eventually(lambda: (found := run._hubs.status("north")["version"]) >= 1200 and found)
+    run._hubs.kill(*REGIONS)
+    disk = run.folder / "data/north"
+    with (disk / "chapters/000000.hw").open("r+b") as file:
+        file.seek(20_000)
+        file.write(b"rot")
+    said = refusal("verify", disk, "--export", tmp_path / "model")
+    assert int(said.split("wrote version ")[1].split()[0]) >= newest
+    run._hubs.serve("north")
+    output("export", run.folder, tmp_path / "model", "--allow-old", "--timeout-s=60")
+    done = call("backup", run.folder, tmp_path / "backups", "--allow-old", "--timeout-s=1")
+    with known_bug("a backup adds the sites' tokens up from every entry"):
+        assert done.returncode == 0, done.stderr
+
+
 def test_voters_that_have_all_lost_a_chapter_vote_on(run):
     hubs = run._hubs
     eventually(lambda: all(hubs.status(region)["version"] >= 1200 for region in REGIONS))

@@ -575,9 +575,10 @@ TEST_F(ReturningHeadOfAWarmSpare, TakesItsStripeBackInTheEnd) {
   EXPECT_EQ(spare_.HolderOf(0), 0);
 }
 
-TEST(Placement, ASlowHeadStaysUnlessItsSpareIsWarmAndQuickerAndCouldRecover) {
-  const auto gives_up = [](bool warm, bool quicker, bool could_recover) {
+TEST(Placement, ASlowHeadStaysUnlessItHasItsTurnAndItsSpareIsWarmAndQuickerAndCouldRecover) {
+  const auto gives_up = [](bool warm, bool quicker, bool could_recover, bool has_turn = true) {
     Placement head({0, 2, 1, 2s}, Claim{0, 7}, Instant());
+    head.OnTurn(has_turn);
     head.OnOtherReplicas({.in_reach = could_recover});
     for (Instant now; now < Instant(1min); now += 20ms) {
       head.OnHeard(1, {.willing = true, .copies = {1, warm ? 1U : 0U}, .slow_disk = !quicker});
@@ -590,6 +591,7 @@ TEST(Placement, ASlowHeadStaysUnlessItsSpareIsWarmAndQuickerAndCouldRecover) {
   EXPECT_FALSE(gives_up(false, true, true));
   EXPECT_FALSE(gives_up(true, false, true));
   EXPECT_FALSE(gives_up(true, true, false));
+  EXPECT_FALSE(gives_up(true, true, true, false));
 }
 
 TEST(Placement, ASpareReplacesADiskWhoseEveryCallTakesHalfAMinute) {

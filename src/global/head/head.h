@@ -102,7 +102,7 @@ class Head : private AgreementHost {
   // By this process, and by earlier ones on this disk. No entries until it has recovered.
   [[nodiscard]] Shown shown() const;
   // Its machine will stop, and a spare take its place. It works on as usual until Leave.
-  void AskForTurn() { turn_.Ask(); }
+  void AskForTurn(bool asks = true) { turn_.Ask(asks); }
   // Whether that spare could recover now, or waiting longer won't help.
   [[nodiscard]] bool has_turn() const {
     return turn_.has_come(context_.now()) || !(agreement_.may_vote() || agreement_.fit_to_vote());

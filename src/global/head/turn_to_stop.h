@@ -9,7 +9,7 @@ class TurnToStop {
  public:
   explicit TurnToStop(Instant now) : ends_at_(now + VoteMover::kTimeToReturn) {}
 
-  void Ask() { asked_ = true; }
+  void Ask(bool asks) { asked_ = asks; }
   // Call it for as long as the agenda is the leader's.
   void Note(const proto::Agenda& agenda, Instant now) {
     // While a vote moves, one restart leaves the others without a leader.

@@ -502,6 +502,16 @@ bool Peers::HearsWillingSpare() const {
   return placement_.HearsWillingSpare();
 }
 
+bool Peers::PrefersSpare() const {
+  const std::scoped_lock lock(mutex_);
+  return placement_.PrefersSpare();
+}
+
+void Peers::OnTurn(bool has_come) {
+  const std::scoped_lock lock(mutex_);
+  placement_.OnTurn(has_come);
+}
+
 void Peers::OnWan(bool isolated) {
   const std::scoped_lock lock(mutex_);
   placement_.OnWan(isolated);

@@ -50,6 +50,8 @@ class Peers {
   // Takes the state of its disk, as Placement::OnDisk does.
   [[nodiscard]] bool ShouldGiveUp(std::optional<Instant> trouble_since);
   [[nodiscard]] bool HearsWillingSpare() const;
+  [[nodiscard]] bool PrefersSpare() const;
+  void OnTurn(bool has_come);
   // As in Placement.
   void OnWan(bool isolated);
   void OnWork(bool at_work);

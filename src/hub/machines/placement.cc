@@ -368,7 +368,7 @@ void Placement::Become(std::optional<Claim> claim) {
   isolated_at_.reset();
   scouted_.reset();
   first_failed_at_.reset();
-  serves_ = stocked_ = has_served_ = at_work_ = cannot_store_ = false;
+  serves_ = stocked_ = has_served_ = at_work_ = cannot_store_ = lacks_turn_ = false;
   ++stint_;
 }
 
@@ -398,7 +398,11 @@ bool Placement::ShouldGiveUp() const {
   const bool stuck = trouble_ && clock_.now() - troubled_at_ >= kDiskPatience * rules_.takeover;
   const bool slow = overdue_ >= kSlowDiskPatience * rules_.takeover;
   return stance().claim && (((stuck || slow) && HearsWillingSpare()) ||
-                            (slowness_ >= kSlowerThanSpare && HearsQuickerSpare()));
+                            (PrefersSpare() && (claim_.value().stripe != 0 || !lacks_turn_)));
+}
+
+bool Placement::PrefersSpare() const {
+  return stance().claim && slowness_ >= kSlowerThanSpare && HearsQuickerSpare();
 }
 
 bool Placement::HearsQuickerSpare() const {

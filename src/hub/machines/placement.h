@@ -128,6 +128,10 @@ class Placement {
   // Whether a spare would take its stripe, and whether its disk makes it time to let one.
   [[nodiscard]] bool HearsWillingSpare() const;
   [[nodiscard]] bool ShouldGiveUp() const;
+  // Whether a spare would only be quicker. A head then waits for its turn, as if it were stopped,
+  // since the disks of several voters may be slow at once.
+  [[nodiscard]] bool PrefersSpare() const;
+  void OnTurn(bool has_come) { lacks_turn_ = !has_come; }
   // At a spare: a stripe whose holder is cut off.
   [[nodiscard]] std::optional<StripeId> StripeToScout() const;
   // Whether it will soon try again to replace a head that it can't hear, unless OnHeadWorks.
@@ -201,6 +205,7 @@ class Placement {
   Duration troubled_at_{};
   Duration overdue_{};   // The time in troubles past their first `takeover`, less all other time.
   Duration slowness_{};  // The time in slow calls, less twice all other time.
+  bool lacks_turn_ = false;
   OtherReplicas replicas_;
   CopyOrders copy_orders_;
   StripeSet warm_;
