@@ -6,7 +6,10 @@
 
 **Cause.** A new iteration took back only the batches of its own sets. The other set's batch stayed with the loop, and the next step held it.
 
-**Fix.** The site sees when the loop drops an iteration. If a step then has batches of that one and of another, the dropped one's come again, as recorded repeats.
+**Fix.** Before the loop gets a batch of one set, the first rank looks whether it has dropped its iterator over another. If so, that set's batches come again, as recorded repeats.
+
+**What went wrong.** The first form decided at the step, and each rank for itself. An independent test of it found three regressions.
+`zip` drops its second iterator before the last step, which then lost that set's batches. A stream that had ended passed for a dropped one. And ranks hung if only one kept the iterator, in a progress bar.
 
 **The case that looks the same.** `a = next(iter(A)); b = next(iter(B)); step()` may train both, or only look at one. Three rules were weighed:
 
@@ -16,6 +19,9 @@
 | Raise at the second time | It stops loops that work today, such as one that draws its replay so |
 | Doubt the first in a row | Chosen. Such a loop repeats one batch. A loop that only looks loses a batch from its second look on, unless it trains that set in between |
 
-**What is left.** That second look. And a loader with persistent workers keeps its iteration, so the site can't see that the loop has left it.
+**What is left.** That second look, and a look that comes between a batch and its step. A loop that keeps its iterator, as a `StatefulDataLoader`, persistent workers or a variable do. Batches with `per_step`. And a break at a set's very last batch from a loader with workers.
 
-**Tests.** `test_breaks_and_looks_lose_nothing_if_the_next_step_is_on_another_set` draws its loops. `test_a_second_look_in_a_row_at_another_set_trains_nothing` is expected to fail.
+**Tests.** `test_breaks_and_looks_lose_nothing_if_the_next_step_is_on_another_set` draws its loops. The tests after it have the regressions, and `test_ranks_stay_together_though_only_one_keeps_a_loaders_iterator`.
+`test_looks_in_a_row_at_another_set_train_nothing` is expected to fail.
+
+**Cost.** On several ranks, one more small broadcast for each batch while the site has batches of another set.

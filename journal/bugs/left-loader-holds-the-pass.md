@@ -6,6 +6,6 @@
 
 **Cause.** The batches that the workers had read ahead stayed with the site until its next iteration over that set.
 
-**Fix.** Once the loader's iterator is gone, the site's next step or wait gives them back. It costs nothing. Persistent workers keep their iterator, so the hub still takes their batches back only after five minutes.
+**Fix.** Once the loader's iterator is gone, the site gives them back with its next batch of another set, [as after a `break`](break-before-another-set.md). If the iterator is kept, or the site goes on with data of its own, the hub takes them back only after five minutes.
 
 **Test.** `test_a_loader_that_the_loop_has_left_holds_no_samples`.

@@ -11,6 +11,8 @@
 
 **Fix.** Such a new beginning goes on with the old iteration, which has ended. And each batch has the number of its fetch, so it counts only once Lightning has delivered that fetch.
 
+**What went wrong.** With workers, a new epoch at first passed for such a beginning too, and an independent test of the fix lost the batch that its loop had dropped. Only a call from within a fetch counts now.
+
 **Not built.** To fill the epoch with recorded repeats would train a set more often than its `passes`.
 
 **Test.** `test_lightning.py`. CI now installs Lightning, which no test had run.

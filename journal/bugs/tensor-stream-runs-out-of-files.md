@@ -6,7 +6,8 @@
 
 **Cause.** The callback's worker sent 256 rows at a time, uncollated. torch gives each tensor that leaves a worker a shared file of its own.
 
-**Fix.** A chunk goes as pickled bytes. Each tensor is cloned first, since a view would take its whole batch along.
+**Fix.** A chunk goes as pickled bytes. Each tensor goes as its raw values, since a view would take its whole batch along.
+The first form pickled a clone. An independent test of it crashed on uint16, which torch can pickle but not load: `test_a_worker_sends_rows_of_any_tensors_as_they_are`.
 
 **Test.** The end of `streaming_trainer.py`.
 

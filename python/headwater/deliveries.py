@@ -39,8 +39,8 @@ def follow_prefetchers(supply: Supply) -> None:
 
 def is_cycled(supply: Supply) -> bool:
     """Whether Lightning begins a loader again as it hands that loader's last batch to the loop."""
-    is_at_end = supply.has_run_out and supply.is_in_step()
-    return is_at_end and any(module.endswith(LIGHTNING) for module, _ in _callers())
+    calls = {frame.f_code.co_name for module, frame in _callers() if module.endswith(LIGHTNING)}
+    return calls == {"__next__"} and supply.has_run_out and supply.is_in_step()
 
 
 class Fetches:

@@ -110,9 +110,6 @@ class Files(Supply):
         self._reading.ready.extendleft(reversed(self._lines_ahead))
         self._lines_ahead = []
 
-    def return_if_left(self) -> None:
-        """The next iteration goes on in the open files."""
-
     def remains(self) -> bool:
         self._end_last_step()
         if self._lines and self.has_run_out:
@@ -169,6 +166,12 @@ class Files(Supply):
         lines = self._lines[self._trained :]
         kept = lines[: (len(lines) - 1) // self._rows * self._rows] if but_last else lines
         return [*dict.fromkeys(line.file.taken for line in kept)]
+
+    def _is_delivered(self) -> bool:
+        return self.has_run_out
+
+    def _return_undelivered(self) -> None:
+        """The next iteration goes on in the open files."""
 
     def _hand_down(self, heir: Supply | None) -> None:
         self.return_rows_ahead()

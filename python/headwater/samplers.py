@@ -68,6 +68,7 @@ class Sampler:
         reader = loader or Reader()  # A loader may outlive its sampler's iteration.
         self._supply.has_reader = weakref.ref(reader)
         while number == self._supply.iteration:
+            self._supply.end_left_iterations()
             yield
         raise self._supply.ended()
 

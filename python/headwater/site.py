@@ -369,9 +369,6 @@ class Site:
 
     def _tie_batches(self, steps: int) -> None:
         """The loop has just trained. So many steps with tokens have yet to be counted."""
-        if len(in_step := [each for each in self._supplies.copy() if each.is_in_step()]) > 1:
-            for supply in in_step:
-                supply.leave_step()
         for supply in self._supplies.copy():
             supply.on_training(steps)
 

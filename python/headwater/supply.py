@@ -5,6 +5,7 @@ asks the library. It tells the others what it got.
 """
 
 import enum
+import itertools
 import logging
 import threading
 import time
@@ -30,9 +31,10 @@ Identity = tuple[bytes | str, int]  # Of a set.
 COMING_POLL_S = 0.001
 ENDING_POLL_S = 0.02
 
+_numbers = itertools.count()
 # The site's steps when it last left an iteration over the set with batches, but without a step.
 _left_at: "WeakKeyDictionary[Site, dict[Identity, int]]" = WeakKeyDictionary()
-# The sets whose last iteration was only a look, which was taken back. See `leave_step`.
+# The sets whose last iteration was only a look, which was taken back. See `_what_is_left`.
 _looked_at: "WeakKeyDictionary[Site, set[Identity]]" = WeakKeyDictionary()
 
 
@@ -48,6 +50,14 @@ class Outlook(enum.IntEnum):
     WAIT = 1
     ENDING = 2
     DONE = 3
+
+
+class Left(enum.IntEnum):
+    """The batches of an iteration that the loop will no longer train."""
+
+    NOTHING = 0
+    READ_AHEAD = 1
+    ALL = 2
 
 
 @dataclass(eq=False)
@@ -82,7 +92,7 @@ class Supply:
         alone: bool = False,
         only_if_known: bool = False,
     ) -> None:
-        self.site = site
+        self.site, self._number = site, next(_numbers)
         self._sets = list(data) if isinstance(data, Sequence) else [data]
         if not all(isinstance(each, Data) for each in self._sets):
             raise HeadwaterError("give a headwater.Data, such as Data.of(rows), or a list of them")
@@ -128,6 +138,23 @@ class Supply:
                 supply._end_iteration(self)
         return self.iteration
 
+    def end_left_iterations(self) -> None:
+        """Takes back what the loop has left of other sets, before it gets a batch of these.
+
+        The first rank decides, since each rank drops its iterators in its own time.
+        """
+        others = sorted(self.site._supplies.copy() - {self}, key=lambda each: each._number)
+        others = [each for each in others if each._has_all_ranks() and not each.per_step]
+        if self.per_step or not others:
+            return
+        found = np.array([each._what_is_left() for each in others], np.int64)
+        for supply, left in zip(others, self._from_first_rank(found), strict=True):
+            with supply._lock:
+                if left == Left.ALL:
+                    supply._take_back(heir=supply)
+                elif left == Left.READ_AHEAD:
+                    supply._return_undelivered()
+
     def take(self, may_wait: bool) -> Taken | None:
         """None at the data's end. Others may yet give samples back, so it waits for those if it
         may, and if no batch of this site's is untrained."""
@@ -145,8 +172,6 @@ class Supply:
                 continue
             if outlook is Outlook.DONE or not (may_wait and is_idle):
                 break
-            for supply in self.site._supplies.copy():
-                supply.return_if_left()
             self.site._idle()
             time.sleep(ENDING_POLL_S)
         if len(versions) > 1 and self._has_all_ranks():
@@ -188,11 +213,6 @@ class Supply:
             self._ahead = [each for each in self._ahead if each not in returned]
             self._return(returned)
 
-    def return_if_left(self) -> None:
-        """A loader that the loop has dropped will never deliver what its workers have read."""
-        if not self.has_reader():
-            self.return_ahead()
-
     def on_failed_read(self, taken: Taken) -> None:
         with self._lock:
             if self.site._rank_count > 1:
@@ -201,23 +221,6 @@ class Supply:
             elif taken in self._ahead:
                 self._ahead.remove(taken)
                 self._pass_over(taken)
-
-    def leave_step(self) -> None:
-        """A step has come with other batches too. It may lack those of an iteration that the loop
-        has left, so they come again, as repeats.
-
-        A loop may also begin an iteration for each batch that it trains. It would get that batch
-        for ever, so of the iterations that had no step, only the first in a row is doubted.
-        """
-        with self._lock:
-            looked_at, identity = _looked_at.setdefault(self.site, set()), self._identities[0]
-            is_whole = self.has_run_out and not self._ahead
-            if self.per_step or self._trained or is_whole or self.has_reader():
-                return
-            if self._has_stepped or identity not in looked_at:
-                if not self._has_stepped:
-                    looked_at.add(identity)
-                self._take_back(heir=self)
 
     def on_training(self, steps: int) -> None:
         """An optimizer has stepped. So many steps have yet to be counted, with that one."""
@@ -238,7 +241,6 @@ class Supply:
             if has_tokens:
                 self._check_step()
                 self._use_received()
-            self.return_if_left()
             if not self._holds_any():
                 self.site._supplies.discard(self)
 
@@ -339,6 +341,28 @@ class Supply:
         """Those that the loop has worked on since an optimizer last stepped."""
         untrained = self._received[self._trained : self._reached(self._trained + self.per_step)]
         return untrained[:-1] if but_last else untrained
+
+    def _what_is_left(self) -> Left:
+        """A loop may also begin an iteration for each batch that it trains. It would get that batch
+        for ever, so of the iterations that had no step, only the first in a row counts as a look.
+        """
+        if self.has_reader() or self._is_delivered():
+            return Left.NOTHING
+        if self._trained or not self.is_in_step():
+            return Left.READ_AHEAD
+        if not self._has_stepped:
+            looked_at = _looked_at.setdefault(self.site, set())
+            if self._identities[0] in looked_at:
+                return Left.READ_AHEAD
+            looked_at.add(self._identities[0])
+        return Left.ALL
+
+    def _is_delivered(self) -> bool:
+        """Whether the loop has got the whole iteration."""
+        return self.has_run_out and not self._ahead
+
+    def _return_undelivered(self) -> None:
+        self.return_ahead()
 
     def _end_iteration(self, heir: "Supply") -> None:
         has_only_looked = bool(self._doubted()) and not self._has_stepped

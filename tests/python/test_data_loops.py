@@ -3,10 +3,11 @@
 import _thread
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
-from itertools import islice
+from itertools import chain, islice
 from random import Random
 
 import pytest
+from command import objects
 from headwater import Data, HeadwaterError
 from known_bug import known_bug
 from local_run import PATIENCE_S
@@ -66,17 +67,47 @@ def test_a_loop_may_begin_an_iteration_for_each_batch_of_a_second_set(plain_run)
     for batch in batches_of(tally):
         replayed += next(iter(replay))
         tally.train([batch])
-    assert len({*replayed}) == 116  # The first might have been a look.
+    assert len({*replayed}) == 120
 
 
-def test_a_second_look_in_a_row_at_another_set_trains_nothing(plain_run):
-    tally = Tally(plain_run, 120)
-    other, looks = tally.site.batches(Data("other", 400), 4), []
-    for batch in islice(batches_of(tally), 3):
-        looks.append(next(iter(other)))
-        tally.train([batch])
+def test_a_loop_may_begin_an_iteration_for_each_batch_of_two_sets(plain_run):
+    tally = Tally(plain_run, 400)
+    sets = [tally.site.batches(Data(name, 400), 4) for name in "ab"]
+    firsts = [tally.train([next(iter(each)) for each in sets][:1])[-4:] for _ in range(10)]
+    assert len({index for each in firsts for index in each}) == 36  # One might have been a look.
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+@pytest.mark.parametrize("combine", [zip, lambda *sets: zip(chain(*sets))], ids=["zip", "chain"])
+def test_a_step_holds_the_last_batches_of_two_sets(plain_run, is_stream, combine):
+    def open_set(name):
+        if is_stream:
+            return tally.site.stream(Data(name, ROWS // FILE_ROWS), rows_of, 4)
+        return tally.site.batches(Data(name, ROWS), 4)
+
+    tally, held = Tally(plain_run, ROWS), []
+    for number, batches in enumerate(combine(*map(open_set, "ab")), 1):
+        held += chain(*batches)
+        if number % 7 == 0:
+            tally.train([held])
+            held = []
+    tally.train([held])
+    tally.site.leave(PATIENCE_S)
+    assert [(x["passes_done"], x["repeats"]) for x in objects("data", plain_run.folder)] == [
+        (1, 0)
+    ] * 2
+
+
+@pytest.mark.parametrize("keeps_iterator", [False, True])
+def test_looks_in_a_row_at_another_set_train_nothing(plain_run, keeps_iterator):
+    tally, looks = Tally(plain_run, 120), []
+    other, batches = tally.site.batches(Data("other", 400), 4), iter(batches_of(tally))
+    for _ in range(2 if keeps_iterator else 3):
+        looks.append(next(kept := iter(other)))
+        kept = kept if keeps_iterator else None
+        tally.train(islice(batches, 1))
     with known_bug("a loop that trains those batches makes the same calls"):
-        assert looks[2] == looks[0]
+        assert looks[-1] == looks[0]
 
 
 @pytest.mark.parametrize("make", [batches_of, stream_of])

@@ -1,6 +1,7 @@
 """A sample that sites give up on is listed as failed, and its pass is done only without it."""
 
 import time
+from itertools import repeat
 
 import numpy as np
 import pytest
@@ -82,6 +83,17 @@ def test_a_row_that_always_gives_nan_makes_only_its_own_file_fail(plain_run, at_
         time.sleep(0.01)
     assert failed_in(plain_run) == [bad // 12]
     assert {*np.flatnonzero(plain_run.exported()["counts"] == 0)} <= {*files[bad // 12]}
+
+
+def test_a_file_that_stays_open_after_a_refusal_holds_up_no_other_set(plain_run):
+    tally, losses = Tally(plain_run, 40), iter([1, 1, np.nan])
+    endless = iter(tally.site.stream(Data("files", 1), lambda _: repeat(0), 1))
+    for batch in (batches := tally.site.batches(Data("rows", 40), 4)):
+        next(endless)
+        tally.site.before_update()
+        tally.counts[batch] += next(losses, 1)
+        tally.site.step(len(batch))
+    assert batches.passes_done == [1]
 
 
 def test_rows_that_are_always_skipped_make_their_file_fail(plain_run):

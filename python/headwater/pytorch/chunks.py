@@ -9,6 +9,8 @@ from typing import Any
 import torch
 from torch.utils.data import DataLoader
 
+from headwater.pytorch.samples import flat_of
+
 CHUNK_ROWS = 256
 
 
@@ -22,10 +24,17 @@ def rows_of(stream: Any, in_worker: bool) -> Iterator[object]:
 
 class _Pickler(pickle.Pickler):
     def reducer_override(self, thing: object) -> Any:
-        """A row's tensor may be a view of a whole batch, all of which would be pickled with it."""
-        if type(thing) is torch.Tensor:
-            return thing.detach().clone().__reduce_ex__(pickle.HIGHEST_PROTOCOL)  # type: ignore[no-untyped-call]
-        return NotImplemented
+        """torch would pickle a view with its whole batch, and can't load some types again."""
+        if type(thing) is not torch.Tensor or thing.layout != torch.strided or thing.is_quantized:
+            return NotImplemented
+        values = flat_of(thing.detach().cpu().resolve_conj().contiguous())
+        return _tensor_of, (values.view(torch.uint8).numpy(), thing.dtype, thing.shape)
+
+
+def _tensor_of(raw: Any, dtype: torch.dtype, shape: torch.Size) -> torch.Tensor:
+    tensor = torch.empty(shape, dtype=dtype, device="cpu")
+    flat_of(tensor).view(torch.uint8).numpy()[:] = raw
+    return tensor
 
 
 def _pickled(rows: list[object]) -> bytes:

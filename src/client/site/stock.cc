@@ -235,7 +235,7 @@ void Stock::GiveUp(Set& set, const data::Ranges& places, std::string_view why) {
 }
 
 void Stock::TrySuspects() {
-  if (suspects_.empty() || first_clean_update_ == UINT64_MAX || long_.HasSpoiled()) return;
+  if (suspects_.empty() || first_clean_update_ == UINT64_MAX) return;
   data::Places in_hand = Used();
   std::uint64_t batch = 1;
   for (const auto& [key, set] : sets_) {
@@ -335,7 +335,8 @@ void Stock::OnFate(std::uint64_t first_update, std::uint64_t last_update, bool a
   }
   if (last_update < first_clean_update_) return;
   suspects_.OnApplied();
-  TrySuspects();
+  // A file that is still open would be open twice. Only a loop that waits can't end it first.
+  if (!long_.HasSpoiled()) TrySuspects();
 }
 
 void Stock::OnConnected(bool connected) {

@@ -6,6 +6,7 @@ import signal
 import sys
 import time
 from datetime import timedelta
+from itertools import islice
 from unittest.mock import MagicMock, call
 
 import headwater
@@ -305,6 +306,23 @@ def reset_after_evaluation():
     site.leave(120)
 
 
+def keep_an_iterator_on_one_rank():
+    """As a progress bar does."""
+    site, step = join_sum(Sum())
+    sets = [site.batches(headwater.Data(name, 24), 2) for name in "ab"]
+    kept = []
+    while any(each.remain() for each in sets):
+        for each in sets:
+            batches = iter(
+                torch.utils.data.DataLoader(range(24), batch_sampler=each, num_workers=1)
+            )
+            kept += [batches] * (dist.get_rank() == int(sys.argv[1]))
+            for _ in islice(batches, 3):
+                step()
+            del batches
+    site.leave(120)
+
+
 def open_batches_for_each_epoch():
     site, step = join_sum(Sum())
     kept, groups = site.batches(headwater.Data("kept", 80), 2, per_step=1), set()
@@ -409,6 +427,6 @@ if __name__ == "__main__":
     tasks |= {"edit-apart": edit_apart, "edit-alone": edit_alone, "fork": fork_afterwards}
     tasks |= {"short-timeout": short_timeout, "frozen": freeze_a_stage, "prune-apart": prune_apart}
     tasks |= {"wait": wait_for_samples, "reset": reset_after_evaluation}
-    tasks |= {"epochs": open_batches_for_each_epoch}
+    tasks |= {"epochs": open_batches_for_each_epoch, "keep": keep_an_iterator_on_one_rank}
     tasks.get(sys.argv[2], lambda: main(*sys.argv[1:]))()
     dist.destroy_process_group()

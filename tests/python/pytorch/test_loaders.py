@@ -11,6 +11,7 @@ import torch
 from accelerate import Accelerator
 from command import objects
 from headwater import Data
+from headwater.pytorch.chunks import rows_of
 from known_bug import known_bug
 from local_run import output_of
 from loops import Climber, make_model
@@ -272,7 +273,7 @@ def test_a_loader_that_the_loop_has_left_holds_no_samples(plain_run):
     for batch in islice(DataLoader(range(40), batch_sampler=batches, num_workers=2), 2):
         trained += batch.tolist()
         first.climb(1)
-    first.climb(1)
+    next(iter(first.site.batches(Data("next", 40), 4)))
     assert not batches._supply._ahead
     for batch in second.site.batches(data, 4):
         trained += batch
@@ -281,3 +282,11 @@ def test_a_loader_that_the_loop_has_left_holds_no_samples(plain_run):
         if len(trained) == 40:
             break
     assert sorted(trained) == [*range(40)]
+
+
+def test_a_worker_sends_rows_of_any_tensors_as_they_are():
+    kinds = torch.uint16, torch.bfloat16, torch.bool, torch.float8_e4m3fn, torch.complex64
+    whole = torch.arange(12).view(3, 4)
+    rows = [x.to(kind) for kind in kinds for x in (whole.T, whole[1, 1], whole[:0], whole[:1, 1])]
+    for sent, row in zip(rows_of(rows, in_worker=True), rows, strict=True):
+        assert (sent.dtype, sent.shape, sent.tolist()) == (row.dtype, row.shape, row.tolist())

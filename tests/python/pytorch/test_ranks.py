@@ -125,6 +125,11 @@ def test_a_reset_in_a_wait_reaches_the_weights_that_an_evaluation_has_gathered(p
     output_of(torchrun(plain_run, 2, how, "reset"))
 
 
+@pytest.mark.parametrize("keeper", ["0", "1"])
+def test_ranks_stay_together_though_only_one_keeps_a_loaders_iterator(plain_run, keeper):
+    output_of(torchrun(plain_run, 2, keeper, "keep"))
+
+
 def test_new_batches_for_each_epoch_make_no_more_process_groups(plain_run):
     output_of(torchrun(plain_run, 2, "none", "epochs"))
 

@@ -10,6 +10,8 @@ from command import objects
 from lightning.pytorch.utilities import CombinedLoader
 from torch.utils.data import DataLoader
 
+QUIET = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}
+
 
 class Noting(lightning.LightningModule):
     def __init__(self):
@@ -48,12 +50,34 @@ def test_the_ledger_has_just_what_was_trained(
     sets = headwater.Data("long", 56), headwater.Data("short", 40, passes=passes)
     samplers = [site.batches(each, 4, per_step=accumulated) for each in sets]
     loaders = [DataLoader(range(56), batch_sampler=x, num_workers=workers) for x in samplers]
-    quiet = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}
     trainer = lightning.Trainer(
-        accelerator="cpu", max_epochs=1, accumulate_grad_batches=accumulated, **quiet
+        accelerator="cpu", max_epochs=1, accumulate_grad_batches=accumulated, **QUIET
     )
     trainer.fit(model, CombinedLoader(loaders, mode))
     site.leave()
     assert [*map(len, model.trained)] == distinct
     for number, trained in enumerate(model.trained):
         assert listed(plain_run, number, "samples") == trained
+
+
+class Accumulating(Noting):
+    """It steps after every second batch, and so drops the last of an epoch of five."""
+
+    automatic_optimization = property(lambda _: False, lambda *_: None)
+    got = ()
+
+    def training_step(self, rows, number):
+        self.got = (*self.got, rows.tolist())
+        self.manual_backward(self.w.sum())
+        if number % 2:
+            self.optimizers().step()
+            self.trained[0].update(self.got[-2] + self.got[-1])
+
+
+def test_a_new_epoch_with_workers_takes_back_what_the_last_one_dropped(plain_run):
+    site = plain_run.join(headwater.join, model := Accumulating(), model.sgd)
+    batches = site.batches(headwater.Data("rows", 20), 4, per_step=2)
+    batches_of = DataLoader(range(20), batch_sampler=batches, num_workers=1)
+    lightning.Trainer(accelerator="cpu", max_epochs=2, **QUIET).fit(model, batches_of)
+    assert (model.trained[0].total(), len(model.got)) == (16, 6)
+    assert model.got[5] == model.got[4]
