@@ -532,3 +532,9 @@ All 96 were run at ddc60cb1, each on the suite's own seeds or by the test progra
 | `a-rival-stops-when-a-head-recovers` | Not known | `Restarts.ASpareServesNoVersionFromBeforeItsGrant` catches it |
 
 The first two and the last were stopped after 80 to 150 s of a core, before the suite's last seed. The causes of the first two are from reading.
+## Tests that changed with the longer look under a rate alone
+
+| Test | Before | Now |
+|---|---|---|
+| A new rule pays out a user's momentum | The last version had to have a momentum | The last before the closing must, since a closing now clears it |
+| A rule that stays is no change | A rate alone had no carry | It must have just the carry that keeps the prediction still |

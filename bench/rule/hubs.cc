@@ -32,6 +32,7 @@ RuleSettings SettingsOf(const nlohmann::json& json) {
   take("plain", settings.panel.plain);
   take("white", settings.panel.white);
   take("agreed", settings.panel.agreed);
+  if (json.contains("outer_rate")) settings.hub.outer_rate = json["outer_rate"];
   if (json.contains("cut_discount")) settings.cut_discount = json["cut_discount"];
   if (json.value("adaptive_beat", false)) settings.hub.beat = BeatKind::kAdaptive;
   return settings;

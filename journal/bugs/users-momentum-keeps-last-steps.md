@@ -22,6 +22,21 @@ A rule that already shows as much is unchanged, such as DiLoCo's 0.7 and 0.9. Th
 | **`bowl`, decayed** | 0.00189 | 0.00189 | 0.00194 |
 | **The same at a constant rate, where its sites swing to a loss of over 1,000 either way** | 6.5 | 29 | 82 |
 
-**Still open.** With `outer_rate` alone, each version's length changes what M is worth, so a longer look would jolt the sites. And a run that had the momentum under 0.3.0 keeps the short look, since its M holds repeated work.
+**A rate alone** was left out at first, since each version's length changes what M is worth, and a longer look would jolt the sites. The default rule's carry cures that, so it now has both.
+A first form carried only the part of the look that was new. A drawn test then found steps that counted 0.98 times, since the old part changes with the length too. These are at a rate of 0.15, with one seed.
 
-**Tests.** `test_an_export_under_a_users_momentum_holds_its_last_steps` and `RuleChange.AClosingVersionHoldsEachStepOnceUnderAUsersMomentum`. The same for a rate alone is expected to fail.
+| Job | Before, decayed | Now | Before, constant rate | Now |
+|---|---|---|---|---|
+| `transformer`, 300 steps | 2.172 | 2.125 | 2.070 | 2.052 |
+| The stand-in, with 300K values, 16 sites and 1,200 steps | 2.096 | 2.067 | 2.018 | 2.016 |
+| `fine-tuning`, 100 steps | 2.721 | 2.571 | 2.495 | 2.402 |
+| `window`, 300 steps | 2.280 | 2.243 | 2.147 | 2.140 |
+| `curves`, 400 steps | 0.0021 | 0.0012 | 0.00088 | **0.00091** |
+| `convnet`, 200 steps | 0.466 | 0.451 | 0.432 | **0.441** |
+| `bowl` | 0.00170 | 0.00163 | 0.00161 | **0.00164** |
+
+`window` also gained at rates of 0.05 and 0.3, and with versions of 2 and 24 steps. All those trials have versions of one length.
+
+**Still open.** A run that had its constants under 0.3.0 keeps the short look, since its M holds repeated work.
+
+**Tests.** `test_an_export_under_a_users_momentum_holds_its_last_steps`, the test before it, and `RuleChange.AClosingVersionHoldsEachStep*`. The run of 0.3.0 is expected to fail.

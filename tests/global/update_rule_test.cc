@@ -40,7 +40,8 @@ RunSoFar Aligned(double steps, float alignment = 0.1F) {
 // Only the default rule adds a carry, which makes up for the change of its look-ahead.
 bool IsAsWanted(const ClusterConfig& config, const proto::OuterRule& last,
                 const proto::OuterRule& rule, proto::OuterRule wanted) {
-  if (config.whitens()) wanted.set_carry(last.look_ahead() - wanted.look_ahead());
+  const bool follows_length = !config.outer_momentum && last.look_ahead() > 0;
+  if (config.whitens() || follows_length) wanted.set_carry(last.look_ahead() - wanted.look_ahead());
   return rule.SerializeAsString() == wanted.SerializeAsString();
 }
 

@@ -74,6 +74,12 @@ def train_and_drain(run, weights):
     return int(mean)
 
 
+def test_an_export_under_a_rate_alone_holds_its_last_steps(tmp_path):
+    with lossless_run(tmp_path / "run", ["north"], "outer_rate = 0.3") as run:
+        train_and_drain(run, np.zeros(8, np.float32))
+        assert run.exported()["w"].min() > 1 - 1e-4
+
+
 def test_an_export_under_a_users_momentum_holds_its_last_steps(tmp_path):
     with lossless_run(tmp_path / "run", ["north"], "outer_momentum = 0.9") as run:
         train_and_drain(run, np.zeros(8, np.float32))

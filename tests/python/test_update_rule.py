@@ -119,7 +119,8 @@ def test_a_new_rule_pays_out_what_a_users_momentum_holds(tmp_path, rule, has_mom
         step_until(lambda: site.version.number >= 30, lambda: site.step(1))
         site.leave(PATIENCE_S)
         assert exported(run).mean() == pytest.approx(1, rel=0.02)
-        assert (versions(run)[-1]["outer_momentum"] > 0) == has_momentum
+        last = [entry for entry in versions(run) if not entry["closing"]][-1]
+        assert (last["outer_momentum"] > 0) == has_momentum
 
 
 def test_a_change_of_the_rule_keeps_the_work_that_the_momentum_holds(tmp_path):

@@ -48,7 +48,6 @@ class Walk {
     return surplus();
   }
 
- private:
   void Apply(proto::OuterRule rule, float step) {
     SetArithmetic(++version_, last_, rule);
     ApplyStep(std::vector(kBlockValues, step), rule, momentum_, weights_);
@@ -57,6 +56,7 @@ class Walk {
     last_ = rule;
   }
 
+ private:
   std::vector<float> weights_ = std::vector<float>(kBlockValues);
   std::vector<float> momentum_ = weights_;
   proto::OuterRule last_;
@@ -179,9 +179,32 @@ TEST(RuleChange, AClosingVersionHoldsEachStepOnceUnderAUsersMomentum) {
   }
 }
 
-TEST(RuleChange, KnownBugAClosingVersionHoldsEachStepOnceUnderARateAlone) {
-  const double surplus = SurplusAtTheClosing(Rules()[1]);
-  KnownBug([&] { EXPECT_NEAR(surplus, 0, 1e-3); });
+TEST(RuleChange, AClosingVersionHoldsEachStepOnceUnderARateAlone) {
+  EXPECT_NEAR(SurplusAtTheClosing(Rules()[1]), 0, 1e-3);
+}
+
+// The gain of a rate of 0.3 is 1 or more at any length.
+TEST(RuleChange, AClosingVersionHoldsEachStepUnderARateAloneWhateverItsVersionsHold) {
+  for (unsigned seed = 0; seed < 300; ++seed) {
+    std::mt19937 dice(seed);
+    const unsigned marked = dice() % 20;
+    Walk walk;
+    for (unsigned version = 0; version < 20; ++version)
+      walk.Work({.outer_rate = 0.3F}, 1, version == marked ? 1 : 0, 1 + dice() % 40);
+    walk.Close();
+    ASSERT_GT(walk.surplus(), -1e-3) << seed;
+  }
+}
+
+TEST(RuleChange, KnownBugAClosingVersionHoldsEachStepOfARunWithTheOldShortLook) {
+  const ClusterConfig config{.outer_rate = 0.1F, .outer_momentum = 0.9F};
+  proto::OuterRule old = OuterRuleFor(config, kOneRegion, kSteps, {1e6});
+  old.set_look_ahead(0.1F * 0.9F * 0.9F);
+  Walk walk;
+  walk.Apply(old, 1);
+  walk.Work(config, 30, 1);
+  walk.Close();
+  KnownBug([&] { EXPECT_NEAR(walk.surplus(), 0, 1e-3); });
 }
 
 TEST(RuleChange, APayOutToARateAloneKeepsItsGainWhateverItsVersionsHold) {

@@ -108,8 +108,7 @@ proto::OuterRule UsersRule(const ClusterConfig& config, double regions, double s
       config.outer_momentum.value_or(MomentumFor(steps, OuterTuning().memory_steps));
   const double gain = std::lerp(1.0, std::cbrt(regions), warmth);
   const double rate = config.outer_rate.value_or(gain * (1 - momentum));
-  // With a rate alone, each version's length changes what M is worth.
-  return PlainRule(rate, momentum, config.outer_momentum ? Sight::kEachStepOnce : Sight::kNextStep);
+  return PlainRule(rate, momentum, Sight::kEachStepOnce);
 }
 
 // The gain that M is paid out with, and the momentum at which that ends.
@@ -229,8 +228,11 @@ proto::OuterRule RuleAfter(const ClusterConfig& config, const proto::OuterRule& 
   if (OwesMomentum(last)) {
     if (const auto pay_out = PayOutFor(config, last, wanted)) {
       rule = PayingOutRule(last, *pay_out);
-    } else if (config.outer_momentum && SightAfter(last) == Sight::kNextStep) {
+    } else if (SightAfter(last) == Sight::kNextStep) {
       rule = PlainRule(wanted.rate(), wanted.momentum(), Sight::kNextStep);
+    } else if (!config.outer_momentum && !HasSight(last, Sight::kNextStep)) {
+      // With a rate alone, each version's length changes the look, and G makes up for that.
+      rule.set_carry(last.look_ahead() - rule.look_ahead());
     }
   } else if (config.whitens()) {
     // The look-ahead is what M is worth to the prediction, so G makes up for any change of it.
