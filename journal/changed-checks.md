@@ -538,3 +538,14 @@ The first two and the last were stopped after 80 to 150 s of a core, before the 
 |---|---|---|
 | A new rule pays out a user's momentum | The last version had to have a momentum | The last before the closing must, since a closing now clears it |
 | A rule that stays is no change | A rate alone had no carry | It must have just the carry that keeps the prediction still |
+
+### The lab's mutants
+
+All 13 were run at b762865e, and nine were caught. The other four had decayed unnoticed, since the suite checks only that a patch applies. All four are caught now.
+
+| Mutant | What was wrong | Now |
+|---|---|---|
+| `apply-twice`, with either codec, and `drop-a-delta` | They no longer compiled | They draw the faulty mixes at random, as often as before |
+| `serve-an-older-version` | A cut-off hub with an empty disk now admits nobody, so the run never reached the fault | The hub returns on an old disk |
+
+The expected failure for [a narrow count](bugs/int64-count-is-rounded.md) had been deleted with the shared buffers. It is back, with a known issue.

@@ -10,6 +10,7 @@
 
 #include "base/runs.h"
 #include "client/site/host_arithmetic.h"
+#include "main/known_bug.h"
 #include "numeric/buffer_writes.h"
 #include "numeric/kernels.h"
 
@@ -311,6 +312,14 @@ TEST(Weights, ACountThatGrowsPast24BitsIsSentExactly) {
   count[0] = (1 << 24) + 1;
   const std::vector<float> terms = rank.Snapshot(3);
   EXPECT_EQ(std::accumulate(terms.begin(), terms.end(), 0.0), count[0]);
+}
+
+TEST(Weights, KnownBugSoIsTheNarrowCountOfARunFromAnEarlierRelease) {
+  std::vector<std::int64_t> count{0};
+  Rank rank({Whole("count", count, DType::kInt64, true)});
+  count[0] = (1 << 24) + 1;
+  const double sent = rank.Snapshot(1).at(0);
+  KnownBug([&] { EXPECT_EQ(sent, count[0]); });
 }
 
 TEST(Weights, ASnapshotHasNoHugeValueThatTheLoopHasNotChanged) {
