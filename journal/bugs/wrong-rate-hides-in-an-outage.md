@@ -14,6 +14,16 @@ The steps must be over 5 times both the site's earlier ones and its peers', so a
 
 Holding the long update until the next one shows the rate was not built. It would miss a rate that was mended meanwhile, and a site that leaves.
 
+One of three sites of a small transformer made 300 steps while its hub was down, and returned first. These are the losses 80 steps later, from one run each:
+
+| Its rate, and the step of the crash | The loss at the crash | Before the fix | Now |
+|---|---|---|---|
+| The usual one, at 100 | 2.69 | 2.178 | 2.178 |
+| 50 times, at 700 | 1.91 | 2.872 | 1.881 |
+| 20 times, at 100 | 2.69 | 2.258 | 2.435 |
+
+In the last row the model was so young that even the wrong steps helped. The limit drops them, as it would have without the outage.
+
 **Cost.** About 64 values are read at each step of a NumPy or C++ loop, and again after a merge.
 
 **What stays.** A C++ loop with `overlap` or a stale mirror doesn't show its weights at each step, so its long update is judged as before.

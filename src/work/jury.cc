@@ -10,7 +10,7 @@ namespace {
 
 constexpr double kStintSteps = 4;
 constexpr std::size_t kMostWitnesses = 12;
-// A cut-off region moves on from the other regions' last work.
+// A cut-off region moves on from the other regions' last work, after this or a usual version.
 constexpr double kForeignWorkLastsSteps = 24;
 constexpr double kSiteIsForgottenAfterSteps = 1000;
 
@@ -124,7 +124,9 @@ void Jury::Hear(const ForeignWork& work) {
               .step_tokens = work.step_tokens,
               .steps_s = work.steps_s,
               .loss = work.loss};
-  foreign_step_ = step_;
+  const double gap = step_ - std::exchange(foreign_step_, step_);
+  // One long gap may have been an outage.
+  version_steps_ = std::min(gap, std::exchange(last_gap_, gap));
 }
 
 Jury::Rulings Jury::Review(const StandingOf& standing) {
@@ -145,7 +147,8 @@ Jury::Rulings Jury::Review(const StandingOf& standing) {
 std::vector<Jury::Finding> Jury::EndStints(const StandingOf& standing) {
   const std::vector<double> steps = std::exchange(round_, {});
   if (steps.empty() || Midmean(steps) < kStintSteps - 0.5) return {};
-  if (step_ - foreign_step_ > kForeignWorkLastsSteps) foreign_direction_ = {};
+  if (step_ - foreign_step_ > std::max(kForeignWorkLastsSteps, version_steps_))
+    foreign_direction_ = {};
 
   std::vector<Party> parties;
   for (auto& [name, site] : sites_) {

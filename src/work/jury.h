@@ -105,6 +105,8 @@ class Jury {
   Direction foreign_direction_;
   ForeignWork foreign_;  // Without its swatch.
   double foreign_step_ = 0;
+  double last_gap_ = 0;  // The steps between the last two of those.
+  double version_steps_ = 0;
   std::optional<double> foreign_agreement_;
 };
 

@@ -48,7 +48,7 @@ class Trial {
       for (std::size_t site = 0; site < sites.size(); ++site) {
         if (round_ % sites[site].rounds == 0) Update(site);
       }
-      if (others_agree && step % 4 == 0) {
+      if (others_agree && step % version_steps == 0) {
         ForeignWork work{
             .swatch = Noise(), .agreement = *others_agree, .steps_s = others_steps_s, .loss = 2};
         for (std::size_t at = 0; at < kValues; ++at) work.swatch[at] += 0.5F * common_[at];
@@ -68,6 +68,7 @@ class Trial {
   std::vector<Site> sites;
   std::optional<double> others_agree;  // Empty if the run has one region.
   double others_steps_s = 2;           // A round takes a second.
+  int version_steps = 4;
   Jury jury;
   std::map<std::string, Fault> broken;
   std::string aside;
@@ -133,6 +134,21 @@ TEST(Jury, ARegionOfNoiseIsFoundOnlyIfTheOtherRegionsAgree) {
       EXPECT_EQ(trial.broken.size(), others_agree > 0 ? count : 0);
       EXPECT_EQ(trial.findings, trial.broken.size());
     }
+  }
+}
+
+TEST(Jury, LongVersionsDoNotHideTheNoiseOfARegionsOnlySite) {
+  for (int begins = 0; begins < 160; begins += 20) {
+    Trial trial(1);
+    trial.others_agree = 0.25;
+    trial.version_steps = 160;
+    trial.Run(3 * 160 + 2 + begins);
+    trial.others_agree.reset();
+    trial.sites[0].common = 0;
+    trial.Run(158 - begins);
+    trial.others_agree = 0.25;
+    trial.Run(2 * 160);
+    EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kNoise))) << begins;
   }
 }
 
