@@ -8,6 +8,7 @@
 #include "hub/copies/borrower.h"
 #include "hub/copies/loan.h"
 #include "hub/life/crew.h"
+#include "store/held_file.h"
 
 namespace headwater {
 namespace {
@@ -57,12 +58,13 @@ void StripeHost::MakeStripe(GivenStart first_weights) {
   while (queues_.size() < kQueues) queues_.emplace_back(1);
   ClusterConfig settings = settings_;
   settings.regions = config_->regions;
-  stripe_ = std::make_unique<Stripe>(settings,
-                                     StripeOptions{assignment_.options.self, assignment_.stripe,
-                                                   std::move(first_weights), std::move(kept_)},
-                                     StripePorts{*mesh_, store_->payloads(), sites_->vectors(),
-                                                 *this, *spdlog::default_logger(), Clock::now},
-                                     [this](const proto::StripeReport& report) { Report(report); });
+  stripe_ = std::make_unique<Stripe>(
+      settings,
+      StripeOptions{assignment_.options.self, assignment_.stripe, std::move(first_weights),
+                    std::move(kept_), ReadHeld(FileSystem::Real(), store_->folder())},
+      StripePorts{*mesh_, store_->payloads(), sites_->vectors(), *this, *spdlog::default_logger(),
+                  Clock::now},
+      [this](const proto::StripeReport& report) { Report(report); });
 }
 
 void StripeHost::Renew() {
@@ -84,7 +86,8 @@ Status StripeHost::RunOnControl(std::function<void()> event) {
 
 Status StripeHost::DoRenew() {
   // A head's write may wait for the next worker, and `status` must be answered meanwhile.
-  HW_TRY(RunOnControl([] {}));
+  // The readers' connections end first, and their holds must not end with them.
+  HW_TRY(RunOnControl([this] { stripe_->versions().Inherit(stripe_->versions().Held()); }));
   StopAskers();
   const Status retired = RunOnControl([this] {
     OnShiftEnds();
@@ -312,6 +315,13 @@ Status StripeHost::ReadValues(const proto::Question::Pull& pull, const Sink& tak
 Result<StripeView::Held> StripeHost::Hold(std::uint64_t version) {
   const auto recipe = Ask([this, version] { return stripe_->versions().Hold(version); });
   HW_TRY(recipe);
+  const std::scoped_lock lock(held_mutex_);
+  const auto held =
+      Ask([this]() -> Result<std::vector<std::uint64_t>> { return stripe_->versions().Held(); });
+  HW_TRY(held);
+  // On a full disk, the hold still lasts for as long as this process. Each renewal tries again.
+  if (*held != held_on_disk_ && WriteHeld(FileSystem::Real(), store_->folder(), *held).ok())
+    held_on_disk_ = *held;
   return Held(*recipe);
 }
 

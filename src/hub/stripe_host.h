@@ -178,6 +178,8 @@ class StripeHost : private Jobs, private StripeView {
   std::deque<asio::thread_pool> queues_;  // One thread each.
   std::unique_ptr<ReaderService> readers_;
   ReaderBudget reader_budget_;
+  std::mutex held_mutex_;
+  std::vector<std::uint64_t> held_on_disk_;
   std::unique_ptr<Mesh> mesh_;
   std::unique_ptr<regional::StripeService> sites_;
   std::unique_ptr<Stripe> stripe_;

@@ -83,7 +83,8 @@ Result<StoppedDisk> DiskOf(FileSystem& files, const Path& data_dir, std::unique_
 
 Store::Store(FileSystem& files, std::unique_ptr<File> lock, const Path& data_dir,
              const DiskOwner& owner, const Path& runtime_dir)
-    : lock_(std::move(lock)),
+    : folder_(data_dir),
+      lock_(std::move(lock)),
       journal_(files, data_dir, owner, runtime_dir),
       payloads_(files, data_dir / kPayloadFolder, owner.Mark(), DiskPayloads::Access::kReadWrite) {}
 

@@ -42,6 +42,7 @@ class Store {
 
   DiskJournal& journal() { return journal_; }
   PayloadStore& payloads() { return payloads_; }
+  [[nodiscard]] const Path& folder() const { return folder_; }
   // Gives its contents once.
   JournalContents TakeContents() { return std::move(contents_); }
 
@@ -49,6 +50,7 @@ class Store {
   Store(FileSystem& files, std::unique_ptr<File> lock, const Path& data_dir, const DiskOwner& owner,
         const Path& runtime_dir);
 
+  Path folder_;
   std::unique_ptr<File> lock_;
   DiskJournal journal_;
   DiskPayloads payloads_;

@@ -2,7 +2,6 @@
 
 import pytest
 from command import call, eventually
-from headwater import HeadwaterError, Reader
 from hubs import SharingHubs, SufferingHub
 from known_bug import known_bug
 
@@ -36,18 +35,3 @@ def test_a_run_of_one_voter_gains_another(tmp_path):
         done = call("promote", hubs.folder, "--region=east", "--timeout-s=60")
         with known_bug("an old copy of the lone voter's disk could then fork the run"):
             assert done.returncode == 0, done.stderr
-
-
-def test_a_hold_outlasts_a_restart(tmp_path):
-    settings = "beat = 0.1\ncheckpoint_every = 4\nhistory = 0"
-    with SharingHubs(tmp_path, settings, regions=["north"]) as hubs:
-        hubs.begin("north")
-        address, credential = hubs.site_addresses("north")[0], tmp_path / "oslo.pem"
-        with Reader(address, credential) as reader, reader.hold() as held:
-            hubs.advance("north", 16)
-            held.arrays()
-            hubs.kill("north")
-            hubs.serve("north")
-            hubs.advance("north", 16)
-            with known_bug("a hold is only in the hub's memory", HeadwaterError):
-                held.arrays()

@@ -22,7 +22,8 @@ Gap GapIn(const PayloadId& id, const std::vector<bool>& present) {
 }
 
 std::optional<CopyList> ListForCopy(const StepBook& book, const Archive& archive,
-                                    const Chain& chain, std::uint64_t sound) {
+                                    const Chain& chain, std::uint64_t sound,
+                                    std::vector<std::uint64_t> held) {
   std::vector<Digest> sources;
   chain.ListSources(sound, sources);
   if (sources.empty()) return std::nullopt;
@@ -30,7 +31,12 @@ std::optional<CopyList> ListForCopy(const StepBook& book, const Archive& archive
   for (const proto::Kept& each : book.kept()) {
     if (book.Has(each.version())) kept.insert(book.Checkpoint(each.version()).name);
   }
-  CopyList list{.checkpoint_bytes = book.checkpoint_bytes()};
+  std::vector<Digest> for_readers;
+  for (const std::uint64_t version : held) {
+    if (version <= book.version()) chain.ListSources(version, for_readers);
+  }
+  kept.insert(for_readers.begin(), for_readers.end());
+  CopyList list{.checkpoint_bytes = book.checkpoint_bytes(), .held = std::move(held)};
   for (const auto& [name, entry] : archive.entries()) {
     if (!entry.sealed) continue;
     const bool later_step = entry.id.kind == PayloadKind::kStep && entry.id.version > sound;

@@ -26,14 +26,16 @@ Gap GapIn(const PayloadId& id, const std::vector<bool>& present);
 // What a copy of a stripe should hold.
 struct CopyList {
   std::vector<OfferedPayload> chain;  // The newest checkpoint, and the steps after it.
-  // The other kept versions. One that the holder lacks has no shards: a copy can't get it, but
-  // keeps it for the holder to borrow.
+  // What held versions need beside it, and the other kept versions. One that the holder lacks has
+  // no shards: a copy can't get it, but keeps it for the holder to borrow.
   std::vector<OfferedPayload> history;
   std::uint64_t checkpoint_bytes = 0;
+  std::vector<std::uint64_t> held;  // By readers.
 };
 // Empty unless the disk rebuilds `sound`, a version at which the model is known to have been right.
 std::optional<CopyList> ListForCopy(const StepBook& book, const Archive& archive,
-                                    const Chain& chain, std::uint64_t sound);
+                                    const Chain& chain, std::uint64_t sound,
+                                    std::vector<std::uint64_t> held);
 
 class Borrowing {
  public:

@@ -42,7 +42,9 @@ Stripe::Stripe(const ClusterConfig& config, StripeOptions options, const StripeP
       applier_(context_, archive_, chain_, std::move(options.kept)),
       combiner_(context_, archive_),
       region_work_(context_, ports.region, applier_, combiner_),
-      first_weights_(context_, archive_, ports.region, std::move(options.first_weights)) {}
+      first_weights_(context_, archive_, ports.region, std::move(options.first_weights)) {
+  versions().Inherit(std::move(options.held));
+}
 
 void Stripe::OnOrders(const proto::StripeOrders& orders) {
   awake_ = true;
@@ -215,11 +217,11 @@ std::optional<std::vector<Gap>> Stripe::Borrow(const std::vector<OfferedPayload>
   return borrowing_.Begin(offers, book_.version() == 0 ? 0 : applier_.next_step(), others);
 }
 
-std::optional<CopyList> Stripe::ListForCopy() const {
+std::optional<CopyList> Stripe::ListForCopy() {
   const std::optional<std::uint64_t> applied = applier_.applied();
   if (!applied || !course_.has_sound_through()) return std::nullopt;
   return headwater::ListForCopy(book_, archive_, chain_,
-                                std::min(*applied, course_.sound_through()));
+                                std::min(*applied, course_.sound_through()), versions().Held());
 }
 
 void Stripe::Report() {

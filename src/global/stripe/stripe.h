@@ -35,6 +35,7 @@ struct StripeOptions {
   StripeId stripe = 0;
   GivenStart first_weights;
   std::shared_ptr<KeptModel> kept;
+  std::vector<std::uint64_t> held;  // As for VersionSource::Inherit.
 };
 
 class Stripe {
@@ -66,7 +67,7 @@ class Stripe {
   // As Borrowing::Begin, so no offers end a loan.
   std::optional<std::vector<Gap>> Borrow(const std::vector<OfferedPayload>& offers);
   [[nodiscard]] Borrowing& borrowing() { return borrowing_; }
-  [[nodiscard]] std::optional<CopyList> ListForCopy() const;
+  [[nodiscard]] std::optional<CopyList> ListForCopy();
 
   [[nodiscard]] const Fetcher& fetcher() const { return fetcher_; }
   [[nodiscard]] const Applier& applier() const { return applier_; }

@@ -99,6 +99,8 @@ Result<std::shared_ptr<const VersionSource::Recipe>> VersionSource::Open(std::ui
     }
   } else if (auto held = FindHeld(version)) {
     return held;  // The book forgets old steps, also those that the disk still has.
+  } else if (!inherited_until_ && std::ranges::count(inherited_, version) > 0) {
+    return Error{ErrorCode::kUnavailable, "this hub is starting"};
   }
   auto shared = std::make_shared<const Recipe>(std::move(recipe));
   open_.push_back(shared);
@@ -153,7 +155,30 @@ void VersionSource::Replay(const std::shared_ptr<const Recipe>& recipe, Range sh
       });
 }
 
+void VersionSource::Inherit(std::vector<std::uint64_t> versions) {
+  inherited_ = std::move(versions);
+  inherited_until_.reset();
+  inherited_.resize(std::min(inherited_.size(), 2 * kMaxHeld));
+}
+
+std::vector<std::uint64_t> VersionSource::Held() const {
+  std::vector<std::uint64_t> versions;
+  for (const auto& [version, recipe] : held_) {
+    if (!recipe.expired()) versions.push_back(version);
+  }
+  for (const std::uint64_t version : inherited_) {
+    if (versions.size() < 2 * kMaxHeld && std::ranges::count(versions, version) == 0)
+      versions.push_back(version);
+  }
+  return versions;
+}
+
 void VersionSource::ListInUse(std::vector<Digest>& names) {
+  if (!inherited_until_) inherited_until_ = context_.now() + kInheritedFor;
+  if (context_.now() >= *inherited_until_) inherited_.clear();
+  for (const std::uint64_t version : inherited_) {
+    if (version <= context_.book.version()) chain_.ListSources(version, names);
+  }
   std::erase_if(open_, [&](const std::weak_ptr<const Recipe>& open) {
     const std::shared_ptr<const Recipe> recipe = open.lock();
     if (!recipe) return true;

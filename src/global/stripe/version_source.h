@@ -18,6 +18,8 @@ class VersionSource {
  public:
   // Each may keep a checkpoint that the disk would otherwise be rid of.
   static constexpr std::size_t kMaxHeld = 4;
+  // As long as a hub waits for a reader that is silent.
+  static constexpr Duration kInheritedFor = std::chrono::seconds(30);
 
   // The payloads that it names stay on the disk for as long as it lives.
   struct Recipe {
@@ -44,8 +46,13 @@ class VersionSource {
   // Gives one or more shards, from `first` on. Fails with kNotFound if the version is gone.
   void Read(const std::shared_ptr<const Recipe>& recipe, std::uint32_t first, Vectors vectors,
             Done done);
-  // Adds the names of the payloads that the open recipes need.
+  // Adds the names of the payloads that the open recipes need. Call it before any is dropped.
   void ListInUse(std::vector<Digest>& names);
+
+  // Keeps what the stripe's last process held for a while, so that its readers can hold it again.
+  void Inherit(std::vector<std::uint64_t> versions);
+  // With those. At most twice kMaxHeld.
+  [[nodiscard]] std::vector<std::uint64_t> Held() const;
 
  private:
   [[nodiscard]] std::shared_ptr<const Recipe> FindHeld(std::uint64_t version) const;
@@ -59,6 +66,8 @@ class VersionSource {
   const GlobalModel& model_;
   std::vector<std::weak_ptr<const Recipe>> open_;
   std::map<std::uint64_t, std::weak_ptr<const Recipe>> held_;
+  std::vector<std::uint64_t> inherited_;
+  std::optional<Instant> inherited_until_;  // Once the stripe knows what its disk holds.
 };
 
 }  // namespace headwater

@@ -124,8 +124,10 @@ class Keeper::Follower {
 
   // Says whether there may be more to take at once.
   Result<bool> Take(Loan& loan, const proto::Loan::News& news) {
-    const CopyList list{FromProto(news.chain()), FromProto(news.history()),
-                        news.checkpoint_bytes()};
+    const CopyList list{FromProto(news.chain()),
+                        FromProto(news.history()),
+                        news.checkpoint_bytes(),
+                        {news.held().begin(), news.held().end()}};
     Status stored;
     bool took = false;
     loan.Pull(copy_->Plan(list), [&](const PayloadId& id, std::uint32_t shard, const Bytes& bytes) {

@@ -48,6 +48,7 @@ class Lender {
       *told.mutable_chain() = ToProto(news->list.chain);
       *told.mutable_history() = ToProto(news->list.history);
       told.set_checkpoint_bytes(news->list.checkpoint_bytes);
+      told.mutable_held()->Add(news->list.held.begin(), news->list.held.end());
       told.mutable_manifests()->Add(news->manifests.begin(), news->manifests.end());
     }
     loan_.Send(std::move(answer));

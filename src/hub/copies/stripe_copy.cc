@@ -7,6 +7,7 @@
 
 #include "base/try.h"
 #include "global/stripe/scrubber.h"
+#include "store/held_file.h"
 #include "store/store.h"
 
 namespace headwater {
@@ -146,6 +147,7 @@ Status StripeCopy::MoveInto(const Path& store) {
   HW_TRY(owner);
   HW_TRY(CheckPlace(store, owner->value_or(owner_), owner_));
   HW_TRY(payloads_.MoveSealed(store / kPayloadFolder));
+  std::ignore = WriteHeld(files_, store, list_.held);  // A takeover matters more than a hold.
   return ledger_ ? ledger_->MoveInto(store) : Status();
 }
 
