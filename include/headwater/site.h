@@ -113,6 +113,9 @@ struct SiteOptions {
   std::uint64_t launch = 0;
   // The newest version that this site saw before a restart. It will take no older one.
   std::optional<Version> newest_seen;
+  // Progress::lineage at that time. A run from the backup of an unrelated run then refuses the
+  // site.
+  std::uint64_t lineage = 0;
   // True promises that the loop calls BeforeUpdate() before it writes to the weights. The library
   // then reads them during the forward and backward passes, off the training thread, and needs no
   // copy of them unless the site has several ranks. Every write is then work, even a load.

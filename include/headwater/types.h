@@ -78,6 +78,8 @@ struct Progress {
   Unit unit = Unit::kUnknown;  // Of `tokens`. The first work in a version sets it.
   // How often steps and tokens were taken back, by `restore --rewind` or a start from a backup.
   std::uint32_t rewinds = 0;
+  // The same for a run and all runs that go on from its backups. Zero if it isn't known.
+  std::uint64_t lineage = 0;
 
   bool operator==(const Progress&) const = default;
 };

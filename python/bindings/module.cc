@@ -36,7 +36,8 @@ namespace nb = nanobind;
 using Array = nb::ndarray<nb::c_contig, nb::device::cpu>;
 using PlanTuple = std::tuple<bool, bool, std::uint64_t>;
 using PieceTuples = std::vector<std::vector<std::tuple<std::uint64_t, std::uint64_t>>>;
-using VersionTuple = std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>;
+// As settings.Seen.
+using SeenTuple = std::tuple<std::uint64_t, std::uint64_t, std::uint64_t, std::uint64_t>;
 
 // A name in a safetensors file, or "I64 exact". Layout refuses the index of one that isn't found.
 DType TypeNamed(const std::string& name) {
@@ -81,7 +82,7 @@ class PythonSite {
   void SetLaunch(std::uint64_t launch) { launch_ = launch; }
 
   void Join(const std::string& hub, const std::string& credentials, const std::string& name,
-            std::uint32_t rank, std::uint32_t ranks, const std::optional<VersionTuple>& seen,
+            std::uint32_t rank, std::uint32_t ranks, const std::optional<SeenTuple>& seen,
             bool overlap) {
     SiteOptions options{.hub = {hub, credentials},
                         .name = name,
@@ -93,7 +94,10 @@ class PythonSite {
                         .launch = launch_,
                         .overlap = overlap,
                         .events = events_.Callbacks()};
-    if (seen) options.newest_seen = {std::get<0>(*seen), {std::get<1>(*seen), std::get<2>(*seen)}};
+    if (seen) {
+      options.newest_seen = {std::get<0>(*seen), {std::get<1>(*seen), std::get<2>(*seen)}};
+      options.lineage = std::get<3>(*seen);
+    }
     options.events.interrupted = [this] {
       return GilRelease::Suspended([this] { return PyErr_CheckSignals() != 0 || closed_; });
     };

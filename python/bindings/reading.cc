@@ -157,7 +157,7 @@ nb::tuple TupleOf(const Version& version) {
 nb::tuple TupleOf(const Progress& progress) {
   return nb::make_tuple(progress.steps, progress.tokens, std::string(NameOf(progress.unit)),
                         progress.restore.version, progress.restore.from,
-                        progress.restore.undone_steps, progress.rewinds);
+                        progress.restore.undone_steps, progress.rewinds, progress.lineage);
 }
 
 void BindReading(nb::module_& module) {

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 # For each dimension a slice, or a list of slices.
@@ -30,12 +30,21 @@ class Progress:
     undone_steps: int = 0  # Of `steps`, those that the model no longer holds.
     # How often steps and tokens were taken back, by `restore --rewind` or a start from a backup.
     rewinds: int = 0
+    # The same for a run and all runs that go on from its backups. Zero if it isn't known.
+    lineage: int = field(default=0, compare=False, repr=False)
 
 
-def progress_of(native: tuple[float, int, str, int, int, float, int]) -> Progress:
-    steps, tokens, unit, restored_at, restored_from, undone, rewinds = native
+def progress_of(native: tuple[float, int, str, int, int, float, int, int]) -> Progress:
+    steps, tokens, unit, restored_at, restored_from, undone, rewinds, lineage = native
     return Progress(
-        _whole(steps), tokens, unit or None, restored_at, restored_from, _whole(undone), rewinds
+        _whole(steps),
+        tokens,
+        unit or None,
+        restored_at,
+        restored_from,
+        _whole(undone),
+        rewinds,
+        lineage,
     )
 
 

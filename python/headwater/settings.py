@@ -18,13 +18,16 @@ USUAL_CREDENTIALS = "~/.config/headwater/site.pem"
 FilePath = str | os.PathLike[str]
 
 
+Seen = tuple[int, int, int, int]  # A version's number, its digest's two halves, and its lineage.
+
+
 @dataclass(frozen=True)
 class Settings:
     hub: str
     credentials: str
     name: str
     region: str
-    newest_seen: tuple[int, int, int] | None  # The number, and the digest's two halves.
+    newest_seen: Seen | None
     leads: tuple[Lead, ...] = ()
 
 
@@ -55,7 +58,7 @@ def find_settings(
     return Settings(hub, str(file), name or passing_name, region, seen, leads)
 
 
-def read_state(state: Mapping[str, object]) -> tuple[tuple[int, int, int], tuple[Lead, ...]]:
+def read_state(state: Mapping[str, object]) -> tuple[Seen, tuple[Lead, ...]]:
     """The newest version seen, and the leads of the site's schedules."""
     match state:
         case {"seen": str(seen)}:
@@ -64,8 +67,10 @@ def read_state(state: Mapping[str, object]) -> tuple[tuple[int, int, int], tuple
             seen = f"{number} {digest}"
         case _:
             seen = ""
-    if found := re.fullmatch("([0-9]{1,19}) ([0-9a-f]{16})([0-9a-f]{16})( .+)?", seen):
+    word = "([0-9a-f]{16})"
+    if found := re.fullmatch(f"([0-9]{{1,19}}) {word}{word}(?:-{word})?( .+)?", seen):
         with suppress(ValueError, TypeError):
-            leads = tuple(Lead(*each) for each in json.loads(found[4] or "[]"))
-            return (int(found[1]), int(found[2], 16), int(found[3], 16)), leads
+            leads = tuple(Lead(*each) for each in json.loads(found[5] or "[]"))
+            lineage = int(found[4] or "0", 16)
+            return (int(found[1]), int(found[2], 16), int(found[3], 16), lineage), leads
     raise HeadwaterError("state= must be what a site's state_dict() returned")

@@ -207,7 +207,8 @@ class Site:
         # Only "seen" is read, since a distributed checkpoint takes each value from any rank.
         # It has the leads too, since such a checkpoint can't be loaded if it lacks a key.
         leads = self._leads()
-        seen = f"{version.number} {version.digest}" + (f" {json.dumps(leads)}" if leads else "")
+        seen = f"{version.number} {version.digest}-{self.progress.lineage:016x}"
+        seen += f" {json.dumps(leads)}" if leads else ""
         return {"version": version.number, "digest": version.digest, "seen": seen}
 
     def leave(self, durable_within_s: float = 0) -> None:

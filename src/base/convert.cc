@@ -30,6 +30,7 @@ proto::Progress ToProto(const Progress& progress) {
   out.set_tokens(progress.tokens);
   out.set_unit(static_cast<std::uint32_t>(progress.unit));
   out.set_rewinds(progress.rewinds);
+  out.set_lineage(progress.lineage);
   out.set_restored_at(progress.restore.version);
   out.set_restored_from(progress.restore.from);
   out.set_undone_steps(progress.restore.undone_steps);
@@ -68,7 +69,8 @@ Progress FromProto(const proto::Progress& progress) {
           progress.tokens(),
           {progress.restored_at(), progress.restored_from(), progress.undone_steps()},
           UnitNumbered(progress.unit()),
-          progress.rewinds()};
+          progress.rewinds(),
+          progress.lineage()};
 }
 
 std::vector<TensorSpec> FromProto(const proto::ModelSpec& model) {

@@ -12,7 +12,7 @@ namespace headwater {
 inline HW_FIELDS(Digest, a, b);
 inline HW_FIELDS(DeltaId, a, b, c);
 inline HW_FIELDS(Restore, a, b, c);
-inline HW_FIELDS(Progress, a, b, c, d, e);
+inline HW_FIELDS(Progress, a, b, c, d, e, f);
 inline HW_FIELDS(Outage, a, b, c);
 inline HW_FIELDS(Throughput, a, b, c);
 inline HW_FIELDS(Precedent, a, b, c);

@@ -29,6 +29,13 @@ void TakeWork(LedgerState& state, const proto::Manifest& manifest) {
   }
 }
 
+// Version 0 comes with or after the first grants, whose nonces are random.
+std::uint64_t LineageOf(const proto::Manifest& first) {
+  std::uint64_t lineage = FromProto(first.parent()).low ^ first.time_s();
+  for (const proto::Grant& grant : first.grants()) lineage ^= grant.nonce();
+  return lineage;
+}
+
 void BeginChapter(LedgerState& state) {
   if (!state.chapters.empty()) state.attested_from = state.chapters.back().attested_before;
   std::erase_if(state.attested, [&](const auto& each) {
@@ -83,6 +90,7 @@ void TakeAttested(const proto::Manifest& manifest, LedgerState::Attested& attest
 Progress After(Progress progress, const proto::Manifest& manifest) {
   if (!manifest.has_payload()) return progress;
   if (manifest.has_legacy()) return FromProto(manifest.legacy().progress());
+  if (manifest.has_model()) progress.lineage = LineageOf(manifest);
   progress.steps += manifest.steps();
   if (manifest.restore().has_rewind()) {
     progress.steps = manifest.restore().rewind().steps();

@@ -112,3 +112,18 @@ def test_a_backup_names_the_voters_of_its_day(tmp_path):
     assert "replica of west" not in said
     old = tomllib.loads((second / "first-backup/cluster.toml").read_text())
     assert [region.get("replica", True) for region in old["region"]] == [True, False, True, True]
+
+
+def test_an_old_copy_of_the_folder_gives_a_run_no_revoked_credential_of_its_own(tmp_path):
+    with SharingHubs(tmp_path / "run", "beat = 0.2", regions=["north"]) as hubs:
+        hubs.begin("north")
+        old = shutil.copytree(hubs.folder, tmp_path / "old", ignore=shutil.ignore_patterns("data"))
+        (hubs.folder / "credentials/operator.pem").unlink()
+        output("issue", hubs.folder, "--operator")
+        output("revoke", hubs.folder, "--operator", "--older")
+        back_up(hubs.folder, tmp_path / "backups")
+    options = ("--from-backup", tmp_path / "backups", "--credentials-from", old)
+    with ShapedRun(tmp_path / "second", "", *options) as run:
+        output("history", run.folder, "--timeout-s=60")
+        stale = old / "credentials/operator.pem"
+        assert "revoked" in refusal("history", run.folder, "--credentials", stale)

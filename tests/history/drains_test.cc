@@ -51,6 +51,23 @@ TEST(Drains, AHubThatWasDownLearnsOfADrainAndOfItsEnd) {
   EXPECT_TRUE(run.Until([&] { return run.head(2).intake() == Intake::kAll; }));
 }
 
+TEST(Drains, AHubWithASilentWorkerStillPassesWishesOn) {
+  ScriptedRun run({.values = 8000, .striped = true});
+  ASSERT_TRUE(run.Advance(3) && run.Drain());
+  const RegionId asked = (run.head(0).agreement().leader().value() + 1) % 3;
+  run.world().machine(asked).stripe_paused_until.at(1) = run.world().now() + std::chrono::hours(1);
+  run.Pass(10);
+  const proto::Drains before = run.ledger().drains();
+  proto::QuarantineList wishes = run.ledger().quarantines().List();
+  *wishes.add_entries() = MakeQuarantine(0, "", proto::Quarantine::ORDERED);
+  EXPECT_TRUE(run.Until([&] {
+    run.head(asked).drains().Ask(WishFor(before, kWholeRun, /*drained=*/false));
+    std::ignore = run.head(asked).quarantines().Ask(wishes);
+    return run.ledger().drains().changed_at() > before.changed_at() &&
+           run.ledger().quarantines().At(0) == proto::Quarantine::ORDERED;
+  }));
+}
+
 TEST(Drains, AWishThatComesLateChangesNothing) {
   ScriptedRun run({});
   ASSERT_TRUE(run.Advance(3));

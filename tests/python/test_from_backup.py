@@ -8,7 +8,6 @@ from backups import ShapedRun, back_up
 from command import BIN, objects, output
 from headwater import Data, Reader, RefusedError
 from hubs import SharingHubs
-from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun, step_until
 from readers import credential_of
 from tally import Tally
@@ -55,12 +54,24 @@ def test_a_run_from_a_backup_refuses_the_checkpoint_of_an_unrelated_run(tmp_path
             back_up(run.folder, tmp_path / f"{name}-backups")
             checkpoints[name] = Tally(run, 4000, name="oslo").site.state_dict()
     options = ("--from-backup", tmp_path / "first-backups")
-    with (
-        ShapedRun(tmp_path / "second", LocalRun.QUICK, *options) as second,
-        known_bug("a site's state doesn't name its run", raises=pytest.fail.Exception),
-        pytest.raises(RefusedError, match="another run"),
+    with ShapedRun(tmp_path / "second", LocalRun.QUICK, *options) as second:
+        with pytest.raises(RefusedError, match="another run"):
+            Tally(second, 4000, name="stray", state=checkpoints["unrelated"])
+        tally = Tally(second, 4000, name="oslo", state=checkpoints["first"])
+        tally.train(islice(tally.site.batches(Data("first", 4000), 4), 10))
+        step_until(lambda: tally.site.version.number > 0)
+        checkpoints["second"] = tally.site.state_dict()
+        back_up(second.folder, tmp_path / "second-backups")
+    # Those of a sibling and of a grandparent are taken, and so is one that names no lineage.
+    old = {key: checkpoints["unrelated"][key] for key in ("version", "digest")}
+    for source, states in (
+        ("first", [checkpoints["second"]]),
+        ("second", [checkpoints["first"], old]),
     ):
-        Tally(second, 4000, name="oslo", state=checkpoints["unrelated"])
+        options = ("--from-backup", tmp_path / f"{source}-backups")
+        with ShapedRun(tmp_path / f"after-{source}", LocalRun.QUICK, *options) as run:
+            for at, state in enumerate(states):
+                Tally(run, 4000, name=f"site-{at}", state=state)
 
 
 def test_readers_of_the_old_run_dont_take_the_new_one_for_it(tmp_path):

@@ -345,6 +345,20 @@ Status TakeCredentials(const ClusterFolder& cluster, const ClusterFolder& earlie
   }
   if (!cluster.config.revoked.empty()) HW_TRY(SaveRevocations(cluster, cluster.config.revoked));
   fmt::print("kept the credentials of {}\n", earlier.dir.string());
+  // The backup may have revoked those of an old copy of the folder.
+  const auto authority = Authority::Open(cluster);
+  HW_TRY(authority);
+  std::vector<Identity> holders{{cluster.config.run, Role::kOperator}};
+  for (const RegionConfig& region : cluster.config.regions) {
+    if (!region.removed) holders.push_back({cluster.config.run, Role::kHub, region.name});
+  }
+  for (const Identity& holder : holders) {
+    const Path file = cluster.credential(holder);
+    const auto held = ReadIdentity(file);
+    if (!held.ok() || !authority->tls.IsRevoked(*held)) continue;
+    HW_TRY(FileSystem::Real().Remove(file));
+    fmt::print("note: {} was revoked, and is issued anew\n", file.string());
+  }
   return {};
 }
 

@@ -43,7 +43,7 @@ class Session {
   static constexpr std::uint64_t kMaxUnsettled = 3;
 
   // `hello` holds the fields that never change.
-  Session(proto::Hello hello, std::optional<Version> newest_seen);
+  Session(proto::Hello hello, std::optional<Version> newest_seen, std::uint64_t lineage = 0);
 
   [[nodiscard]] proto::Hello Hello() const;
   Status OnWelcome(const proto::Welcome& welcome);
@@ -129,6 +129,7 @@ class Session {
 
   proto::Hello hello_;
   std::set<std::string> own_constants_;
+  std::uint64_t saved_lineage_;  // As in SiteOptions.
   std::optional<Version> newest_;
   std::optional<proto::ModelLabel> held_;
   proto::Judged furthest_;  // The verdict that came with the newest version.

@@ -93,9 +93,9 @@ class TrainingSite final : public Site {
     if (const auto digest = options.ranks == 1 ? weights_->DigestOfModel() : std::nullopt) {
       *hello.mutable_weights() = ToProto(*digest);
     }
-    exchange_ = std::make_unique<Exchange>(std::move(tls), std::move(addresses),
-                                           Session(std::move(hello), options.newest_seen),
-                                           *weights_, events_);
+    exchange_ = std::make_unique<Exchange>(
+        std::move(tls), std::move(addresses),
+        Session(std::move(hello), options.newest_seen, options.lineage), *weights_, events_);
   }
 
   // A forked child has none of the exchange's threads, and would wait for them for ever.

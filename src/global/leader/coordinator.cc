@@ -448,8 +448,9 @@ std::optional<proto::Manifest> Coordinator::NextManifest(Instant now) {
     if (roster_.gone(region) && DeltasInCuts(region) == 0) AddClosure(region, ledger_, manifest);
   }
   InheritLateQuarantines(config_, ledger_, manifest);
-  for (const RegionId region : roster_.live_regions()) {
+  for (const RegionId region : roster_.live_regions())
     AddConstants(roster_.report(region), ledger_, manifest);
+  for (const RegionId region : roster_.heard_regions()) {
     AddQuarantines(roster_.report(region), ledger_, manifest);
     AddDrains(roster_.report(region), roster_, ledger_, manifest);
   }

@@ -80,7 +80,7 @@ std::uint64_t LeastMissed(std::span<const std::uint64_t> versions, std::uint64_t
 
 std::optional<proto::Manifest> Historian::Restore() const {
   const LedgerTip& tip = ledger_.tip();
-  for (const RegionId region : roster_.live_regions()) {
+  for (const RegionId region : roster_.heard_regions()) {
     const proto::Wish& wish = roster_.report(region).wish();
     const auto kept = tip.kept->find(wish.version());
     if (wish.kind() != proto::Wish::RESTORE || Granted(wish, tip) || kept == tip.kept->end() ||
@@ -148,7 +148,7 @@ void Historian::Amend(proto::Manifest& manifest) const {
 }
 
 void Historian::GrantPins(KeptVersions& kept) const {
-  for (const RegionId region : roster_.live_regions()) {
+  for (const RegionId region : roster_.heard_regions()) {
     const proto::Report& report = roster_.report(region);
     const proto::Wish& wish = report.wish();
     const VersionNumber version = wish.version();

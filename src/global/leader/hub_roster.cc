@@ -168,6 +168,14 @@ std::vector<RegionId> HubRoster::live_regions() const {
   return regions;
 }
 
+std::vector<RegionId> HubRoster::heard_regions() const {
+  std::vector<RegionId> regions;
+  for (RegionId region = 0; region < size(); ++region) {
+    if (heard(region)) regions.push_back(region);
+  }
+  return regions;
+}
+
 HubFacts HubRoster::facts(RegionId region) const {
   const Member& member = members_[region];
   const proto::Report& said = member.report;

@@ -50,6 +50,8 @@ class HubRoster {
     return members_[region].report;
   }
   [[nodiscard]] std::vector<RegionId> live_regions() const;
+  // With those that can't do their part. An operator may ask any of these to pass a wish on.
+  [[nodiscard]] std::vector<RegionId> heard_regions() const;
   // Whether `test` holds for the reports of enough live voters to choose a manifest.
   template <typename Test>
   [[nodiscard]] bool MajorityHas(const Test& test) const {

@@ -118,7 +118,7 @@ void AddConstants(const proto::Report& report, const Ledger& ledger, proto::Mani
 }
 
 void AddEvaluations(const HubRoster& roster, const Ledger& ledger, proto::Manifest& manifest) {
-  for (const RegionId region : roster.live_regions()) {
+  for (const RegionId region : roster.heard_regions()) {
     for (const proto::Evaluation& each : roster.report(region).evaluations()) {
       if (each.version() < ledger.tip().versions && !ledger.evaluations().Has(each) &&
           std::ranges::count(manifest.evaluations(), each.id(), &proto::Evaluation::id) == 0 &&

@@ -27,8 +27,8 @@ bool CanVote(const proto::Report& report) { return !report.disk_failing(); }
 bool VoterChanger::Review(bool cut_is_open, double version_s, std::uint64_t revision, Instant now) {
   const proto::VoterWish* next = nullptr;
   std::map<RegionId, std::string> obstacles;
-  for (RegionId hub = 0; hub < roster_.size(); ++hub) {
-    if (!roster_.report(hub).has_voter_wish() || !roster_.live(hub)) continue;
+  for (const RegionId hub : roster_.heard_regions()) {
+    if (!roster_.report(hub).has_voter_wish()) continue;
     const proto::VoterWish& wish = roster_.report(hub).voter_wish();
     if (wish.changes() != config_.voters().changes) continue;
     // While versions come, a hub may always lack the newest.
