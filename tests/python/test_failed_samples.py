@@ -10,8 +10,8 @@ from headwater import Data
 from tally import Tally
 
 
-def failed_in(run):
-    [state] = objects("data", run.folder)
+def failed_in(run, *options):
+    [state] = objects("data", run.folder, *options)
     failed = sorted(index for each in state["failed_samples"] for index in each["indices"])
     assert state["passes_done"] == (0 if failed else state["passes"])
     return failed
@@ -94,6 +94,20 @@ def test_a_file_that_stays_open_after_a_refusal_holds_up_no_other_set(plain_run)
         tally.counts[batch] += next(losses, 1)
         tally.site.step(len(batch))
     assert batches.passes_done == [1]
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+@pytest.mark.parametrize("bad", [9, 38])
+def test_the_search_for_a_bad_sample_ends_in_a_loop_with_a_second_set(plain_run, is_stream, bad):
+    tally, data = Tally(plain_run, 40), Data("rows", 40, block=40)
+    first = tally.site.stream(data, lambda x: [x], 4) if is_stream else tally.site.batches(data, 4)
+    replay = iter(tally.site.batches(Data("replay", 10_000), 16))
+    for batch in first:
+        next(replay)
+        tally.site.before_update()
+        tally.counts[batch] += np.nan if bad in batch else 1
+        tally.site.step(len(batch))
+    assert failed_in(plain_run, "--set=rows") == [bad]
 
 
 def test_rows_that_are_always_skipped_make_their_file_fail(plain_run):

@@ -83,6 +83,7 @@ class LeasedLoader:
     def __init__(self, site: TorchSite, loader: Any, data: Data | None, undo: ExitStack) -> None:
         self._site, self._undo = site, undo
         self._loader = getattr(loader, "base_dataloader", loader)
+        self._is_prepared = self._loader is not loader
         # Accelerate then reads on the first rank, and sends the others their batches.
         self._alone = type(loader).__name__ == "DataLoaderDispatcher"
         self._dispatched = site._ranks.count if self._alone and not loader.split_batches else 1
@@ -136,6 +137,8 @@ class LeasedLoader:
         if not is_plain or len(sampler) != len(rows := self._loader.dataset):
             picker = self._loader if sampler is None else sampler
             raise HeadwaterError(f"its {type(picker).__name__} picks the rows by itself")
+        if self._site._ranks.count > 1 and not self._is_prepared:
+            raise HeadwaterError("Accelerate doesn't split its loader among the ranks")
         if not getattr(self._loader, "in_order", True):
             raise HeadwaterError("dataloader_in_order is off")
         if given and given.size != len(rows):

@@ -297,6 +297,7 @@ void Stock::OnEnding(const std::vector<std::uint64_t>& keys) {
     Set& set = sets_.at(key);
     set.PutFirst(std::exchange(set.waiting, {}));
   }
+  suspects_.MakeWayFor(keys);
   TrySuspects();
 }
 

@@ -1,5 +1,6 @@
 #include "client/site/suspects.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "data/order.h"
@@ -58,6 +59,18 @@ Suspects::Group Suspects::OnSpoiled(const data::Places& places) {
 void Suspects::Forget(std::uint64_t key) {
   for (Group& group : groups_) group.erase(key);
   trial_.erase(key);
+}
+
+void Suspects::MakeWayFor(const std::vector<std::uint64_t>& keys) {
+  const auto is_other = [&keys](const auto& each) {
+    return std::ranges::count(keys, each.first) == 0;
+  };
+  const auto has_only_others = [&](const Group& group) {
+    return std::ranges::all_of(group, is_other);
+  };
+  if (std::ranges::all_of(groups_, has_only_others)) return;
+  for (Group& group : groups_) std::erase_if(group, is_other);
+  std::erase_if(trial_, is_other);
 }
 
 Suspects::Group Suspects::NextTrial(const data::Places& in_hand, std::uint64_t batch) {

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <vector>
 
 #include "data/trained.h"
 
@@ -19,6 +20,9 @@ class Suspects {
   Group OnSpoiled(const data::Places& places);
   void OnApplied() { site_is_sound_ = true; }
   void Forget(std::uint64_t key);
+  // The loop waits for these sets, and so may train no trial of another. If any of their places
+  // await a trial, the others' become ordinary ones again.
+  void MakeWayFor(const std::vector<std::uint64_t>& keys);
 
   // The places to try next, unless the last ones are still among those `in_hand`. They fill whole
   // batches for as long as they can.
