@@ -89,24 +89,34 @@ TEST(SketchCoder, ValuesThatNeverMoveNeedNoRefining) {
   const auto layout = std::make_shared<const Layout>(*Layout::Of({{.name = "w", .shape = {1024}}}));
   GlobalModel model;
   ASSERT_TRUE(model.Load(layout, 0, FirstPayload(*layout, Gaussian(1024, 0))).ok());
-  SketchCoder coder;
+  Floats own(layout->shard(0).count);
   const proto::SketchFrame frame =
-      coder.Next(model, {}, 0, 0, 1.2, DigestsOfPieces(model, 0)).header;
+      SketchCoder().Next(model, {}, 0, 0, 1.2, OfferOwn(model, 0, own)).header;
   const auto allowed = static_cast<float>(ClusterConfig().max_staleness + 1);
   EXPECT_LE(frame.error(), allowed * frame.pace());
 }
 
-TEST(SketchCoder, KnownBugValuesThatOnlyDecayNeedNoRefining) {
+bool DecayedValuesNeedNoRefining(bool has_the_peers_version) {
   const auto layout = std::make_shared<const Layout>(*Layout::Of({{.name = "w", .shape = {1024}}}));
   std::vector<float> weights = Gaussian(1024, 0);
   GlobalModel model;
-  ASSERT_TRUE(model.Load(layout, 0, FirstPayload(*layout, weights)).ok());
-  const PieceDigests own = DigestsOfPieces(model, 0);
+  EXPECT_TRUE(model.Load(layout, 0, FirstPayload(*layout, weights)).ok());
+  Floats then(layout->shard(0).count);
+  const SketchOffer own = OfferOwn(model, 0, then);
+  if (!has_the_peers_version) then.clear();
   Scale(1 - 1e-5F, weights);
-  ASSERT_TRUE(model.Load(layout, 0, FirstPayload(*layout, weights)).ok());
-  const proto::SketchFrame frame = SketchCoder().Next(model, {}, 0, 0, 1.2, own).header;
-  const auto allowed = static_cast<float>(ClusterConfig().max_staleness + 1);
-  KnownBug([&] { EXPECT_LE(frame.error(), allowed * frame.pace()); });
+  EXPECT_TRUE(model.Load(layout, 0, FirstPayload(*layout, weights)).ok());
+  const proto::SketchFrame frame = SketchCoder().Next(model, {}, 0, 0, 1.2, own, then).header;
+  return frame.error() <= static_cast<float>(ClusterConfig().max_staleness + 1) * frame.pace();
+}
+
+TEST(SketchCoder, ValuesThatOnlyDecayNeedNoRefining) {
+  EXPECT_TRUE(DecayedValuesNeedNoRefining(/*has_the_peers_version=*/true));
+}
+
+TEST(SketchCoder, KnownBugNorDoTheyOnceThePeersVersionIsGone) {
+  const bool need_none = DecayedValuesNeedNoRefining(/*has_the_peers_version=*/false);
+  KnownBug([&] { EXPECT_TRUE(need_none); });
 }
 
 TEST(SketchCoder, ABufferIsExact) {

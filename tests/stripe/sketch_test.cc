@@ -128,9 +128,10 @@ TEST_F(SketchTest, ValuesThatNeverMovedAreExactWhateverItsSourceForgets) {
     proto::WantSketch want = std::exchange(want_, {});
     for (int index = 0; index < want.shards_size(); ++index) {
       const std::uint32_t shard = want.shards(index);
-      const auto& offered = (*want.mutable_own())[shard].digests();
-      const SketchCoder::Frame& frame = coders[shard].Next(
-          source, rule, shard, want.held(index), want.bits(), {offered.begin(), offered.end()});
+      const auto& own = (*want.mutable_own())[shard];
+      const SketchOffer offered{own.version(), {own.digests().begin(), own.digests().end()}};
+      const SketchCoder::Frame& frame =
+          coders[shard].Next(source, rule, shard, want.held(index), want.bits(), offered);
       if (random() % 20 != 0) sketch_.OnFrame(1, frame.header, shard, frame.body);
     }
     if (!sketch_.newest()) continue;

@@ -7,6 +7,7 @@
 #include "base/convert.h"
 #include "base/digest.h"
 #include "global/stripe/applier.h"
+#include "global/stripe/sketch_source.h"
 #include "numeric/samples.h"
 #include "store/store.h"
 
@@ -77,6 +78,18 @@ class PastVersions : public testing::Test, Wan, Jobs {
     return ReadPayload(store_->payloads(), book_.Checkpoint(version));
   }
 
+  // Returns how many jobs ran.
+  int Answer(SketchSource& source, const proto::WantSketch& want) {
+    sent_.clear();
+    source.OnWant(1, want);
+    int count = 0;
+    for (source.Advance(applier_.applied()); !jobs_.empty(); source.Advance(applier_.applied())) {
+      RunJob();
+      ++count;
+    }
+    return count / 2;
+  }
+
   const Path root_ = Path(testing::TempDir()) / ("stripe-" + std::to_string(RandomNonce()));
   const std::unique_ptr<Store> store_ = *Store::Open(root_ / "data", root_ / "runtime", {});
   const std::shared_ptr<const Layout> layout_ = std::make_shared<const Layout>(
@@ -89,6 +102,7 @@ class PastVersions : public testing::Test, Wan, Jobs {
   Chain chain_{context_, archive_};
   Applier applier_{context_, archive_, chain_};
   std::optional<std::vector<std::uint64_t>> checkpoints_on_arrival_;
+  std::vector<Parcel> sent_;
 
  private:
   static proto::OuterRule Rule() {
@@ -123,7 +137,7 @@ class PastVersions : public testing::Test, Wan, Jobs {
     jobs_.push_back(std::move(done));
   }
   void Send(RegionId /*to*/, std::string /*message*/) override {}
-  void Send(RegionId /*to*/, Parcel /*parcel*/) override {}
+  void Send(RegionId /*to*/, Parcel parcel) override { sent_.push_back(std::move(parcel)); }
   void Cancel(std::uint64_t /*group*/) override {}
   [[nodiscard]] LinkState link() const override { return {.bytes_per_s = 1e9}; }
 
@@ -168,6 +182,43 @@ TEST_F(PastVersions, AnOpenVersionStaysReadableHoweverFarTheModelMoves) {
   MoveTo(5 * kEvery);
   EXPECT_EQ(ReadAll(*applier_.versions().Open(kEvery + 2)).error().code, ErrorCode::kNotFound);
   EXPECT_FALSE(applier_.versions().Open(5 * kEvery + 1).ok());
+}
+
+TEST_F(PastVersions, ASketchStartsFromThePeersOwnVersionWhileTheDiskRebuildsThat) {
+  proto::WantSketch want;
+  want.set_bits(1);
+  for (const std::uint32_t shard : {0, 1}) {
+    ChooseSteps(kEvery + 1 + shard);
+    MoveTo(kEvery + 1 + shard);
+    Floats values(layout_->shard(shard).count);
+    const SketchOffer offer = OfferOwn(applier_.model(), shard, values);
+    want.add_shards(shard);
+    want.add_held(0);
+    (*want.mutable_own())[shard].set_version(offer.version);
+    (*want.mutable_own())[shard].mutable_digests()->Add(offer.digests.begin(), offer.digests.end());
+  }
+  const auto shards_kept = [this] {
+    EXPECT_EQ(sent_.size(), 2);
+    return std::ranges::count_if(sent_, [](const Parcel& parcel) {
+      proto::ParcelHeader header;
+      return header.ParseFromString(parcel.header) && header.sketch().kept(0);
+    });
+  };
+  ChooseSteps(2 * kEvery + 1);
+  MoveTo(2 * kEvery + 1);
+  SketchSource source(context_, applier_.model(), applier_.versions());
+  Answer(source, want);
+  EXPECT_EQ(shards_kept(), 2);
+  EXPECT_EQ(Answer(source, want), 1) << "a request that is repeated needs no replay";
+  EXPECT_EQ(shards_kept(), 2);
+
+  for (const std::uint64_t version : {3 * kEvery, 4 * kEvery}) {
+    ChooseSteps(version);
+    MoveTo(version);
+  }
+  SketchSource later(context_, applier_.model(), applier_.versions());
+  Answer(later, want);
+  EXPECT_EQ(shards_kept(), 0);
 }
 
 TEST_F(PastVersions, AFewVersionsAreHeldForLaterReads) {

@@ -31,8 +31,8 @@ constexpr double kMostOverAllowed = 4;
 constexpr double kLeastOfTypical = 1e-6;
 
 // A source that starts a shard unasked hasn't seen the pieces. It gets them with the next request.
-bool Answers(const proto::SketchFrame& frame, const PieceDigests& offered) {
-  return frame.kept_size() == std::ssize(offered);
+bool Answers(const proto::SketchFrame& frame, const SketchOffer& offered) {
+  return frame.kept_size() == std::ssize(offered.digests) && frame.kept_of() == offered.version;
 }
 
 }  // namespace
@@ -56,22 +56,20 @@ void Sketch::OnFrame(RegionId from, const proto::SketchFrame& frame, std::uint32
   context_.jobs.Run(
       Queue::kModel,
       [values = values_, layout = context_.book.layout(), &model = model_, shard, frame,
-       offered = own.offered, bytes = std::move(bytes)] {
-        values->resize(layout->values());
+       starts = frame.after() == 0 && Answers(frame, own.offered) &&
+                (!own.held || own.offered.digests.empty()),
+       bytes = std::move(bytes)]() -> std::optional<SketchOffer> {
         const std::span<float> part = layout->shard(shard).Of(*values);
-        if (frame.after() == 0 &&
-            !(Answers(frame, offered) && StartShard(model, shard, offered, frame, part))) {
-          return false;
-        }
-        return AddIfValid(*bytes, 1, part);
+        if (starts) KeepPieces(*layout, shard, frame, part);
+        if ((starts || frame.after() != 0) && AddIfValid(*bytes, 1, part)) return std::nullopt;
+        return OfferOwn(model, shard, part);
       },
-      [this, values = values_, shard, frame](bool valid) {
+      [this, values = values_, shard, frame](std::optional<SketchOffer> anew) {
         if (values != values_) return;
         Shard& done = shards_[shard];
         done.stage = Stage::kIdle;
-        done.held = valid ? std::optional(frame) : std::nullopt;
-        if (Answers(frame, done.offered) && !(valid && std::ranges::count(frame.kept(), true) > 0))
-          done.offered.clear();
+        done.held = anew ? std::nullopt : std::optional(frame);
+        if (anew) done.offered = *std::move(anew);
         context_.wake();
       });
 }
@@ -112,10 +110,11 @@ void Sketch::Begin() {
   shards_.assign(context_.book.layout()->shards(), {.stage = Stage::kInJob});
   context_.jobs.Run(
       Queue::kModel,
-      [&model = model_, count = shards_.size()] {
-        std::vector<Shard> shards(count);
-        ParallelFor(ThreadsForPass(model.weights().size()), count, [&](std::uint32_t shard) {
-          shards[shard].offered = DigestsOfPieces(model, shard);
+      [values = values_, layout = context_.book.layout(), &model = model_] {
+        values->resize(layout->values());
+        std::vector<Shard> shards(layout->shards());
+        ParallelFor(ThreadsForPass(values->size()), shards.size(), [&](std::uint32_t shard) {
+          shards[shard].offered = OfferOwn(model, shard, layout->shard(shard).Of(*values));
         });
         return shards;
       },
@@ -201,9 +200,10 @@ void Sketch::Ask(const proto::Agenda& agenda) {
     want.MergeFrom(pass_);
     want.add_shards(index);
     want.add_held(shard.held ? shard.held->name() : 0);
-    if (!shard.held && !shard.offered.empty()) {
-      (*want.mutable_own())[index].mutable_digests()->Add(shard.offered.begin(),
-                                                          shard.offered.end());
+    if (!shard.held && !shard.offered.digests.empty()) {
+      proto::WantSketch::Pieces& own = (*want.mutable_own())[index];
+      own.set_version(shard.offered.version);
+      own.mutable_digests()->Add(shard.offered.digests.begin(), shard.offered.digests.end());
     }
   }
   for (const auto& [source, request] : requests) Tell(source, request);

@@ -47,7 +47,7 @@ class Sketch {
     Stage stage = Stage::kIdle;
     std::optional<RegionId> source;
     std::optional<proto::SketchFrame> held;
-    PieceDigests offered;  // Empty once a source has kept none of them.
+    SketchOffer offered;  // While it holds no frame, its values are those.
   };
 
   void Begin();

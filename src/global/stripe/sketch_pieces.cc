@@ -11,6 +11,7 @@ namespace {
 constexpr std::uint64_t kLeastValues = 1024;
 constexpr std::uint64_t kPiecesInShard = 64;
 
+// They count from the start of the shard.
 std::vector<Range> PiecesOf(const Layout& layout, std::uint32_t index) {
   const Range shard = layout.shard(index);
   const std::span<const std::uint64_t> seams = layout.seams();
@@ -21,38 +22,33 @@ std::vector<Range> PiecesOf(const Layout& layout, std::uint32_t index) {
     const std::uint64_t end = std::min(first + most, shard.end());
     pieces.push_back({first, (seam == seams.end() ? end : std::min(*seam, end)) - first});
   }
+  for (Range& piece : pieces) piece.first -= shard.first;
   return pieces;
-}
-
-std::uint64_t DigestOfPiece(std::span<const float> values) {
-  return DigestOf(std::as_bytes(values)).low;
 }
 
 }  // namespace
 
-PieceDigests DigestsOfPieces(const GlobalModel& model, std::uint32_t shard) {
-  PieceDigests digests;
-  if (!model.version() || model.layout()->holds_buffers(shard)) return digests;
-  for (const Range& piece : PiecesOf(*model.layout(), shard)) {
-    digests.push_back(DigestOfPiece(piece.Of(model.weights())));
-  }
+std::vector<std::uint64_t> DigestsOfPieces(const Layout& layout, std::uint32_t shard,
+                                           std::span<const float> values) {
+  std::vector<std::uint64_t> digests;
+  for (const Range& piece : PiecesOf(layout, shard))
+    digests.push_back(DigestOf(std::as_bytes(piece.Of(values))).low);
   return digests;
 }
 
-bool StartShard(const GlobalModel& model, std::uint32_t shard, const PieceDigests& offered,
-                const proto::SketchFrame& frame, std::span<float> sketch) {
-  std::ranges::fill(sketch, 0.0F);
-  if (frame.kept().empty()) return true;
-  if (!model.version()) return false;
-  const std::vector<Range> pieces = PiecesOf(*model.layout(), shard);
-  for (int index = 0; index < frame.kept_size(); ++index) {
-    if (!frame.kept(index)) continue;
-    const Range& piece = pieces.at(index);
-    const std::span<float> part = sketch.subspan(piece.first - pieces.front().first, piece.count);
-    std::ranges::copy(piece.Of(model.weights()), part.begin());
-    if (DigestOfPiece(part) != offered.at(index)) return false;
+SketchOffer OfferOwn(const GlobalModel& model, std::uint32_t shard, std::span<float> sketch) {
+  const std::optional<Version> version = model.version();
+  if (!version || model.layout()->holds_buffers(shard)) return {};
+  std::ranges::copy(model.layout()->shard(shard).Of(model.weights()), sketch.begin());
+  return {version->number, DigestsOfPieces(*model.layout(), shard, sketch)};
+}
+
+void KeepPieces(const Layout& layout, std::uint32_t shard, const proto::SketchFrame& frame,
+                std::span<float> sketch) {
+  for (int index = 0; const Range& piece : PiecesOf(layout, shard)) {
+    if (index >= frame.kept_size() || !frame.kept(index)) std::ranges::fill(piece.Of(sketch), 0.0F);
+    ++index;
   }
-  return true;
 }
 
 }  // namespace headwater

@@ -1,5 +1,5 @@
-// The pieces of a shard that a sketch may take from its hub's own version, since they haven't
-// moved.
+// The pieces of a shard that a sketch may take from its hub's own version, since its source has
+// them too.
 #pragma once
 
 #include <cstdint>
@@ -11,16 +11,24 @@
 
 namespace headwater {
 
-using PieceDigests = std::vector<std::uint64_t>;
+struct SketchOffer {
+  std::uint64_t version = 0;
+  std::vector<std::uint64_t> digests;  // Of each piece.
 
-// It is empty for buffers, and for a model with no version.
-PieceDigests DigestsOfPieces(const GlobalModel& model, std::uint32_t shard);
+  friend bool operator==(const SketchOffer&, const SketchOffer&) = default;
+};
 
-// Makes `sketch` what a frame that starts the shard is added to: the model's values in the pieces
-// that the frame keeps, and zeros elsewhere. It fails unless those pieces have the `offered`
-// digests.
-[[nodiscard]] bool StartShard(const GlobalModel& model, std::uint32_t shard,
-                              const PieceDigests& offered, const proto::SketchFrame& frame,
-                              std::span<float> sketch);
+// `values` are the shard's.
+std::vector<std::uint64_t> DigestsOfPieces(const Layout& layout, std::uint32_t shard,
+                                           std::span<const float> values);
+
+// Copies the model's shard into `sketch`, and offers that. It offers nothing for buffers, or for a
+// model with no version.
+SketchOffer OfferOwn(const GlobalModel& model, std::uint32_t shard, std::span<float> sketch);
+
+// Makes `sketch` what a frame that starts the shard is added to: zeros, but for the pieces that the
+// frame keeps.
+void KeepPieces(const Layout& layout, std::uint32_t shard, const proto::SketchFrame& frame,
+                std::span<float> sketch);
 
 }  // namespace headwater

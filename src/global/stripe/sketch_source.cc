@@ -82,21 +82,24 @@ bool GapIsExact(std::span<const float> sent, std::span<const float> values) {
 
 }  // namespace
 
-void SketchCoder::Start(const GlobalModel& model, std::uint32_t shard,
-                        const PieceDigests& offered) {
-  const PieceDigests own = offered.empty() ? offered : DigestsOfPieces(model, shard);
-  for (std::size_t index = 0; own.size() == offered.size() && index < own.size(); ++index) {
-    last_.header.add_kept(own[index] == offered[index]);
+void SketchCoder::Start(const GlobalModel& model, std::uint32_t shard, const SketchOffer& offered,
+                        std::span<const float> then) {
+  const Layout& layout = *model.layout();
+  if (then.empty()) then = layout.shard(shard).Of(model.weights());
+  sent_.assign(then.begin(), then.end());
+  if (!offered.digests.empty()) {
+    const std::vector<std::uint64_t> own = DigestsOfPieces(layout, shard, sent_);
+    for (std::size_t index = 0; index < offered.digests.size(); ++index)
+      last_.header.add_kept(index < own.size() && own[index] == offered.digests[index]);
+    last_.header.set_kept_of(offered.version);
   }
-  sent_.resize(model.layout()->shard(shard).count);
-  if (StartShard(model, shard, offered, last_.header, sent_)) return;
-  std::ranges::fill(*last_.header.mutable_kept(), false);
-  std::ranges::fill(sent_, 0.0F);
+  KeepPieces(layout, shard, last_.header, sent_);
 }
 
 const SketchCoder::Frame& SketchCoder::Next(const GlobalModel& model, const proto::OuterRule& rule,
                                             std::uint32_t shard, std::uint64_t held, double bits,
-                                            const PieceDigests& offered) {
+                                            const SketchOffer& offered,
+                                            std::span<const float> then) {
   const bool is_same_offer = std::exchange(offered_, offered) == offered;
   if (last_.body && held == last_.header.after() && is_same_offer) return last_;
   const Layout& layout = *model.layout();
@@ -105,7 +108,8 @@ const SketchCoder::Frame& SketchCoder::Next(const GlobalModel& model, const prot
   const bool goes_on = last_.body && held == last_.header.name() &&
                        (!layout.holds_buffers(shard) || GapIsExact(sent_, weights));
   last_.header.clear_kept();
-  if (!goes_on) Start(model, shard, offered);
+  last_.header.clear_kept_of();
+  if (!goes_on) Start(model, shard, offered, then);
 
   // A dither would add more noise than a frame of few bits takes away.
   const Codec codec = WanCodec(layout, shard, {bits});
@@ -131,8 +135,8 @@ const SketchCoder::Frame& SketchCoder::Next(const GlobalModel& model, const prot
 
   last_.body = MakeBlob(JoinTiles(coded));
   const std::span kept(last_.header.kept().data(), last_.header.kept().size());
-  const Digest digest = DigestOfParts(
-      std::vector{Digest{0, held}, DigestOf(std::as_bytes(kept)), DigestOf(*last_.body)});
+  const Digest digest = DigestOfParts(std::vector{
+      Digest{last_.header.kept_of(), held}, DigestOf(std::as_bytes(kept)), DigestOf(*last_.body)});
   last_.header.set_after(goes_on ? held : 0);
   last_.header.set_name(digest.low | 1U);
   last_.header.set_version(model.version().value().number);
@@ -157,6 +161,9 @@ void SketchSource::OnWant(RegionId from, const proto::WantSketch& want) {
   }
   Peer& peer = peers_[from];
   if (!peer.coders) peer.coders = std::make_shared<std::vector<SketchCoder>>(layout->shards());
+  std::erase_if(peer.replayed, [&](const auto& each) {
+    return !want.own().contains(each.first) && std::ranges::binary_search(shards, each.first);
+  });
   peer.waiting = want;
   peer.asked_at = context_.now();
 }
@@ -166,26 +173,62 @@ void SketchSource::Advance(std::optional<std::uint64_t> sound) {
     return context_.now() - each.second.asked_at > kSketchKeptFor;
   });
   for (auto& [region, peer] : peers_) {
-    if (sound && peer.waiting && peer.waiting->least_version() <= *sound) {
+    if (sound && peer.waiting && peer.waiting->least_version() <= *sound &&
+        !ReplayOffered(region, peer)) {
       Answer(region, peer, context_.book.Rule(*sound));
     }
   }
 }
 
+// Values that hardly move, as under weight decay alone, would need many bits from zeros.
+bool SketchSource::ReplayOffered(RegionId to, Peer& peer) {
+  const proto::WantSketch& want = peer.waiting.value();
+  while (!peer.replaying) {
+    std::vector<std::uint32_t> shards;
+    for (const std::uint32_t shard : want.shards()) {
+      if (!want.own().contains(shard)) continue;
+      const std::uint64_t version = want.own().at(shard).version();
+      if (peer.replayed.contains(shard) && peer.replayed.at(shard) == version) continue;
+      if (!shards.empty() && peer.replayed.at(shards.front()) != version) continue;
+      peer.replayed[shard] = version;
+      shards.push_back(shard);
+    }
+    if (shards.empty()) break;
+    const auto recipe = versions_.Open(peer.replayed.at(shards.front()));
+    if (!recipe.ok() || !(*recipe)->base) continue;
+    peer.replaying = true;
+    versions_.Replay(*recipe, shards, Vectors::kWeights, [this, to, shards](Result<Shards> made) {
+      const auto asker = peers_.find(to);
+      if (asker == peers_.end()) return;
+      asker->second.replaying = false;
+      for (std::size_t index = 0; made.ok() && index < shards.size(); ++index)
+        asker->second.starts[shards[index]] = (*made)[index];
+      context_.wake();
+    });
+  }
+  return peer.replaying;
+}
+
 void SketchSource::Answer(RegionId to, Peer& peer, const proto::OuterRule& rule) {
   context_.jobs.Run(
       Queue::kModel,
-      [&model = model_, rule, coders = peer.coders,
+      [&model = model_, rule, coders = peer.coders, starts = std::exchange(peer.starts, {}),
        want = std::exchange(peer.waiting, std::nullopt).value()] {
         std::vector<Parcel> parcels(model.version() ? want.shards_size() : 0);
         ParallelFor(ThreadsForPass(model.weights().size()), parcels.size(), [&](std::size_t index) {
           const std::uint32_t shard = want.shards(static_cast<int>(index));
-          PieceDigests offered;
+          SketchOffer offered;
           if (const auto own = want.own().find(shard); own != want.own().end()) {
-            offered.assign(own->second.digests().begin(), own->second.digests().end());
+            const auto& digests = own->second.digests();
+            offered = {own->second.version(), {digests.begin(), digests.end()}};
+          }
+          std::span<const float> then;
+          if (const auto start = starts.find(shard); start != starts.end()) {
+            then = {reinterpret_cast<const float*>(start->second->data()),
+                    start->second->size() / sizeof(float)};
           }
           const SketchCoder::Frame& frame = (*coders)[shard].Next(
-              model, rule, shard, want.held(static_cast<int>(index)), want.bits(), offered);
+              model, rule, shard, want.held(static_cast<int>(index)), want.bits(), offered, then);
           proto::ParcelHeader header;
           *header.mutable_sketch() = frame.header;
           header.set_shard(shard);

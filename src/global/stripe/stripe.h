@@ -99,7 +99,7 @@ class Stripe {
   Errands errands_{context_, archive_, chain_};
   Backlog backlog_{context_, archive_};
   Applier applier_;
-  SketchSource sketch_source_{context_, applier_.model()};
+  SketchSource sketch_source_{context_, applier_.model(), applier_.versions()};
   Combiner combiner_;
   RegionWork region_work_;
   LocalFirstWeights first_weights_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/try.h"
 
@@ -124,18 +125,20 @@ void VersionSource::Read(const std::shared_ptr<const Recipe>& recipe, std::uint3
       [this, recipe, shards, vectors, done = std::move(done)](Shards copies) {
         if (!copies.empty()) return done(std::move(copies));
         if (!recipe->base) return done(Lacking(chain_, recipe->version));
-        Replay(recipe, shards, vectors, done);
+        std::vector<std::uint32_t> each(shards.count);
+        std::iota(each.begin(), each.end(), static_cast<std::uint32_t>(shards.first));
+        Replay(recipe, each, vectors, done);
       });
 }
 
-void VersionSource::Replay(const std::shared_ptr<const Recipe>& recipe, Range shards,
-                           Vectors vectors, Done done) {
+void VersionSource::Replay(const std::shared_ptr<const Recipe>& recipe,
+                           const std::vector<std::uint32_t>& shards, Vectors vectors, Done done) {
   const auto reading = std::make_shared<Digest>();
   context_.jobs.Run(
       Queue::kReplay,
       [&store = archive_.store(), recipe, shards, vectors, reading]() -> Result<Shards> {
         Shards made;
-        for (auto shard = static_cast<std::uint32_t>(shards.first); shard < shards.end(); ++shard) {
+        for (const std::uint32_t shard : shards) {
           Result<Blob> bytes = ReplayShard(store, *recipe, shard, vectors, *reading);
           HW_TRY(bytes);
           made.push_back(*std::move(bytes));

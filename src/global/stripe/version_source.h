@@ -47,6 +47,10 @@ class VersionSource {
   void Read(const std::shared_ptr<const Recipe>& recipe, std::uint32_t first, Vectors vectors,
             Done done);
   // Adds the names of the payloads that the open recipes need. Call it before any is dropped.
+  // Makes these shards from the disk. Requires a base.
+  void Replay(const std::shared_ptr<const Recipe>& recipe, const std::vector<std::uint32_t>& shards,
+              Vectors vectors, Done done);
+  // Adds the names of the payloads that the open recipes need.
   void ListInUse(std::vector<Digest>& names);
 
   // Keeps what the stripe's last process held for a while, so that its readers can hold it again.
@@ -56,9 +60,6 @@ class VersionSource {
 
  private:
   [[nodiscard]] std::shared_ptr<const Recipe> FindHeld(std::uint64_t version) const;
-
-  void Replay(const std::shared_ptr<const Recipe>& recipe, Range shards, Vectors vectors,
-              Done done);
 
   const StripeContext& context_;
   Archive& archive_;
