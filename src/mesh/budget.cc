@@ -52,9 +52,9 @@ bool Budget::Allows(double unseen_bytes) const {
   return tokens_ > 0 && seen_bytes_ + unseen_bytes + reserved_bytes_ < kBulkSpanShare * span_bytes_;
 }
 
-bool Budget::AllowsUrgent() const {
+bool Budget::AllowsUrgent(double unseen_bytes) const {
   return tokens_ > -(depth_bytes_ + kUrgentDebtBytes) &&
-         seen_bytes_ + reserved_bytes_ / 2 < kUrgentSpanShare * span_bytes_;
+         seen_bytes_ + unseen_bytes + reserved_bytes_ / 2 < kUrgentSpanShare * span_bytes_;
 }
 
 bool Budget::full() const { return seen_bytes_ >= kUrgentSpanShare * span_bytes_; }

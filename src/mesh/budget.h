@@ -26,7 +26,7 @@ class Budget {
   // Whether more may go, when `unseen_bytes` were allowed earlier and may come at any moment.
   [[nodiscard]] bool Allows(double unseen_bytes) const;
   // The same for small messages, which may run a little ahead.
-  [[nodiscard]] bool AllowsUrgent() const;
+  [[nodiscard]] bool AllowsUrgent(double unseen_bytes = 0) const;
   // Whether even a reply must wait.
   [[nodiscard]] bool full() const;
 

@@ -35,8 +35,8 @@ class OutboundSession {
     return spent_bytes_ + bytes <= granted_bytes_;
   }
   // Small messages may run ahead of their credit, so that they don't wait for a grant.
-  [[nodiscard]] bool MayOverdraw(std::uint64_t bytes) const {
-    return spent_bytes_ < granted_bytes_ + bytes;
+  [[nodiscard]] bool MayOverdraw(std::uint64_t by, std::uint64_t bytes) const {
+    return spent_bytes_ + bytes < granted_bytes_ + by;
   }
   // Whether what it has asked for so far would let so many more bytes go.
   [[nodiscard]] bool HasAskedFor(std::uint64_t bytes) const {

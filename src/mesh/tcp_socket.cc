@@ -12,8 +12,6 @@
 namespace headwater {
 namespace {
 
-// With the timestamp option.
-constexpr std::uint64_t kIpv4HeaderBytes = 52;
 constexpr std::uint64_t kIpv6HeaderBytes = 72;
 // Ends one stuck connection of a session whose others still work.
 constexpr unsigned kStuckTimeoutMs = 10'000;

@@ -7,6 +7,9 @@
 
 namespace headwater {
 
+// With the timestamp option.
+inline constexpr std::uint64_t kIpv4HeaderBytes = 52;
+
 // What crossed the wire in some span of time.
 struct WireUse {
   // Of TCP and IP, pure acknowledgements included.

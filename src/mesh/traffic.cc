@@ -122,6 +122,8 @@ void Traffic::OpenOutbound(RegionId peer, std::uint32_t session, Duration round_
 
 void Traffic::CloseOutbound(RegionId peer) {
   peers_[peer].out.reset();
+  all_held_bytes_ -= held_bytes(peer);
+  peers_[peer].held.reset();
   peers_[peer].path.OnClosed();
   routes_.SetDirect(peer, std::nullopt);
   routes_.SetReach(peer, {});
@@ -152,7 +154,7 @@ std::vector<Traffic::Ending> Traffic::Poll(std::span<const PeerUse> uses) {
     auto& out = peers_[peer].out;
     if (!out) continue;
     // Waiting for credit is usual on a thin link, and asking after the peer takes from it.
-    const bool waits = outbox_.backlog_bytes(peer) > 0 &&
+    const bool waits = backlog_bytes(peer) > 0 &&
                        now_ - out->sent_at() >= handshakes_.TimeFor(peer, kSmallFrameBytes);
     const auto advice = out->watchdog().Check(awake_.now(), out->round_trip() + 2 * lag_, waits);
     if (advice == Watchdog::Advice::kGiveUp) endings.push_back({peer, "it stopped answering"});
@@ -193,7 +195,8 @@ void Traffic::Meter(std::span<const PeerUse> uses, Duration elapsed) {
   report_.wire_bytes_out += all.bytes_out();
   report_.wire_bytes_in += all.bytes_in();
   unsent_bytes_ = all.unsent_bytes;
-  Charge(static_cast<double>(all.header_bytes_out + all.retransmitted_bytes),
+  const auto prepaid = static_cast<double>(std::exchange(prepaid_header_bytes_, 0));
+  Charge(static_cast<double>(all.header_bytes_out + all.retransmitted_bytes) - prepaid,
          static_cast<double>(all.header_bytes_in));
   estimator_.OnDelivered(
       now_,
@@ -214,7 +217,7 @@ bool Traffic::AdmitHandshake() {
 }
 
 bool Traffic::waiting() const {
-  return outbox_.waiting() || granter_.wanting() ||
+  return outbox_.waiting() || all_held_bytes_ > 0 || granter_.wanting() ||
          std::ranges::any_of(
              peers_, [&](const Peer& peer) { return peer.in && peer.in->due() < now_ + kPollGap; });
 }
@@ -255,38 +258,79 @@ std::size_t Traffic::bulk_connections(RegionId peer) const {
 }
 
 void Traffic::SendChunks() {
+  for (RegionId peer = 0; peer < peers_.size(); ++peer) SendHeld(peer);
   const PeerOutbox::Room room = [this](RegionId peer, bool small) { return Room(peer, small); };
   while (auto next = outbox_.Next(room, now_)) {
     if (next->parcel) report_.parcel_bytes_out += next->body.size();
     if (!next->parcel && !next->small_message) report_.control_bytes_out += next->body.size();
-    if (next->small_message && !next->body.empty()) {
-      next->owner = MakeBlob(peers_[next->hop].out.value().packer().Pack(next->body));
-      next->body = *next->owner;
-      next->chunk.set_packed(true);
+    if (!next->small_message || next->body.empty()) {
+      Send(*std::move(next));
+      continue;
     }
-    wire::Frame frame;
-    *frame.mutable_chunk() = std::move(next->chunk);
-    Emit(next->hop, next->small_message ? Path::kControl : Path::kBulk, std::move(frame),
-         std::move(next->owner), next->body);
+    const RegionId peer = next->hop;
+    next->owner = MakeBlob(peers_[peer].out.value().packer().Pack(next->body));
+    next->body = *next->owner;
+    next->chunk.set_packed(true);
+    peers_[peer].held = std::move(next);
+    all_held_bytes_ += held_bytes(peer);
+    SendHeld(peer);
   }
 }
 
+void Traffic::SendHeld(RegionId peer) {
+  const std::uint64_t bytes = held_bytes(peer);
+  // The budgets keep room for a small frame from and to each peer.
+  const std::uint64_t beyond = bytes - std::min<std::uint64_t>(bytes, kSmallFrameBytes);
+  if (bytes == 0 || !egress_.AllowsUrgent(static_cast<double>(beyond)) ||
+      !AllowsMessage(peer, beyond)) {
+    return;
+  }
+  all_held_bytes_ -= bytes;
+  Send(std::exchange(peers_[peer].held, std::nullopt).value());
+}
+
+void Traffic::Send(Outgoing next) {
+  wire::Frame frame;
+  *frame.mutable_chunk() = std::move(next.chunk);
+  Emit(next.hop, next.small_message ? Path::kControl : Path::kBulk, std::move(frame),
+       std::move(next.owner), next.body);
+}
+
+bool Traffic::AllowsMessage(RegionId peer, std::uint64_t bytes) const {
+  const double span_bytes = routes_.width(peer) * ToSeconds(kBudgetSpan);
+  const auto overdraft = static_cast<std::uint64_t>(std::min(
+      kMostOverdraftBytes, kOverdraftShare * span_bytes / static_cast<double>(peers_.size() - 1)));
+  return peers_[peer].out.value().MayOverdraw(overdraft, bytes) &&
+         carrier_.HasRoom(peer, Path::kControl);
+}
+
 std::uint64_t Traffic::Room(RegionId peer, bool small_message) const {
-  const OutboundSession& out = peers_[peer].out.value();
+  if (peers_[peer].held) return 0;
   if (small_message) {
-    const double span_bytes = routes_.width(peer) * ToSeconds(kBudgetSpan);
-    const auto overdraft = static_cast<std::uint64_t>(
-        std::min(kMostOverdraftBytes,
-                 kOverdraftShare * span_bytes / static_cast<double>(peers_.size() - 1)));
-    const bool room = egress_.AllowsUrgent() && out.MayOverdraw(overdraft) &&
-                      carrier_.HasRoom(peer, Path::kControl);
+    const bool room =
+        egress_.AllowsUrgent(static_cast<double>(all_held_bytes_)) && AllowsMessage(peer, 0);
     return room ? kSmallMessageBytes : 0;
   }
   const std::uint64_t bytes = chunk_bytes(peer);
   const bool room = !handshakes_.waiting(now_) &&
-                    egress_.Allows(static_cast<double>(unsent_bytes_ + bytes)) &&
-                    out.HasCredit(bytes) && carrier_.HasRoom(peer, Path::kBulk);
+                    egress_.Allows(static_cast<double>(unsent_bytes_ + all_held_bytes_ + bytes)) &&
+                    peers_[peer].out.value().HasCredit(bytes) &&
+                    carrier_.HasRoom(peer, Path::kBulk);
   return room ? bytes : 0;
+}
+
+std::uint64_t Traffic::held_bytes(RegionId peer) const {
+  const std::optional<Outgoing>& held = peers_[peer].held;
+  return held ? held->body.size() : 0;
+}
+
+std::uint64_t Traffic::backlog_bytes(RegionId peer) const {
+  return outbox_.backlog_bytes(peer) + held_bytes(peer);
+}
+
+void Traffic::SpendOnFrame(std::uint64_t bytes) {
+  prepaid_header_bytes_ += kIpv4HeaderBytes;
+  egress_.Spend(static_cast<double>(bytes + kIpv4HeaderBytes));
 }
 
 void Traffic::UpdateAsks() {
@@ -294,14 +338,15 @@ void Traffic::UpdateAsks() {
   for (RegionId peer = 0; peer < peers_.size(); ++peer) {
     if (peer == self_) continue;
     const auto& out = peers_[peer].out;
-    demands.push_back({.backlog_bytes = outbox_.backlog_bytes(peer),
+    demands.push_back({.backlog_bytes = backlog_bytes(peer),
                        .recent_bytes_per_s = out ? out->recent_bytes_per_s() : 0,
                        .peer_bytes_per_s = routes_.width(peer),
                        .round_trip = out ? out->round_trip() : Duration()});
   }
   const auto asks = CreditToAsk(demands, estimator_.capacity_bytes_per_s());
   for (RegionId peer = 0; peer < peers_.size(); ++peer) {
-    if (auto& out = peers_[peer].out) out->Want(asks[peer - (peer < self_ ? 0 : 1)]);
+    if (auto& out = peers_[peer].out)
+      out->Want(std::max(asks[peer - (peer < self_ ? 0 : 1)], held_bytes(peer)));
   }
 }
 
@@ -309,8 +354,8 @@ void Traffic::UpdateAsks() {
 void Traffic::SendAsks() {
   for (RegionId peer = 0; peer < peers_.size(); ++peer) {
     const auto& out = peers_[peer].out;
-    if (out && !out->HasAskedFor(chunk_bytes(peer)) &&
-        (out->unused() || outbox_.backlog_bytes(peer) > 0) && out->sent_at() + kPollGap <= now_ &&
+    if (out && !out->HasAskedFor(std::max(chunk_bytes(peer), held_bytes(peer))) &&
+        (out->unused() || backlog_bytes(peer) > 0) && out->sent_at() + kPollGap <= now_ &&
         egress_.AllowsUrgent() && carrier_.HasRoom(peer, Path::kControl)) {
       Emit(peer, Path::kControl, {});
     }
@@ -379,7 +424,7 @@ void Traffic::AdvertiseCuts() {
 void Traffic::Emit(RegionId peer, Path path, wire::Frame frame, Blob owner, ByteView body) {
   OutboundSession& out = peers_[peer].out.value();
   Annotate(peer, frame);
-  egress_.Spend(static_cast<double>(out.Spend(frame, body.size(), now_)));
+  SpendOnFrame(out.Spend(frame, body.size(), now_));
   out.watchdog().OnSent(awake_.now());
   carrier_.Carry(peer, path, std::move(frame), std::move(owner), body);
 }
@@ -469,7 +514,7 @@ void Traffic::SendFeedback() {
     const std::uint64_t untold_bytes = granter_.granted_bytes(peer) - in->told_granted_bytes();
     if (untold_bytes >= chunk_bytes(peer) / 2) {
       // With nothing queued for the peer, no chunk is coming.
-      const std::size_t round = outbox_.backlog_bytes(peer) > 0 ? 2 * (peers_.size() - 1) : 1;
+      const std::size_t round = backlog_bytes(peer) > 0 ? 2 * (peers_.size() - 1) : 1;
       in->OweBy(now_ + ChunkRound(link_bytes_per_s, round));
     }
     if (in->due() <= now_) Reply(peer, {});
@@ -483,7 +528,7 @@ bool Traffic::MayReply(RegionId peer) const {
 void Traffic::Reply(RegionId peer, wire::Frame frame) {
   if (!MayReply(peer)) return;
   Annotate(peer, frame);
-  egress_.Spend(static_cast<double>(StreamBytes(frame, 0)));
+  SpendOnFrame(StreamBytes(frame, 0));
   carrier_.Carry(peer, Path::kReply, std::move(frame), nullptr, {});
 }
 

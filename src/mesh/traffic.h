@@ -118,6 +118,8 @@ class Traffic {
     std::optional<OutboundSession> out;
     std::optional<InboundSession> in;
     PathJudge path;
+    // A small message that is packed, and waits for room for all of its bytes. Nothing passes it.
+    std::optional<Outgoing> held;
   };
 
   void Meter(std::span<const PeerUse> uses, Duration elapsed);
@@ -125,6 +127,13 @@ class Traffic {
   void ShunLossyPaths(std::vector<Ending>& endings);
 
   void SendChunks();
+  void SendHeld(RegionId peer);
+  void Send(Outgoing next);
+  [[nodiscard]] bool AllowsMessage(RegionId peer, std::uint64_t bytes) const;
+  [[nodiscard]] std::uint64_t held_bytes(RegionId peer) const;
+  [[nodiscard]] std::uint64_t backlog_bytes(RegionId peer) const;
+  // A frame's own bytes, and those of one packet's header, which the next poll would count late.
+  void SpendOnFrame(std::uint64_t bytes);
   [[nodiscard]] std::uint64_t Room(RegionId peer, bool small_message) const;
   void UpdateAsks();
   void SendAsks();
@@ -162,7 +171,9 @@ class Traffic {
   PeerOutbox outbox_;
   MeshReport report_;               // Only its counters.
   std::uint64_t unsent_bytes_ = 0;  // In the kernel, at the last poll.
-  Duration lag_{};                  // A moving average.
+  std::uint64_t all_held_bytes_ = 0;
+  std::uint64_t prepaid_header_bytes_ = 0;
+  Duration lag_{};  // A moving average.
   Instant polled_at_;
   Instant probed_at_;
   RegionId probed_ = 0;

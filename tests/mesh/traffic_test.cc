@@ -7,6 +7,8 @@
 #include <map>
 #include <random>
 
+#include "config/least_budget.h"
+
 namespace headwater {
 namespace {
 
@@ -65,6 +67,7 @@ class TrafficTest : public ::testing::Test {
     void Deliver(Item item) override {
       received_bytes += item.body->size();
       if (item.is_message()) message_at = test.now_;
+      messages += item.is_message() ? 1 : 0;
     }
 
     TrafficTest& test;
@@ -75,6 +78,7 @@ class TrafficTest : public ::testing::Test {
     std::uint64_t received_bytes = 0;
     std::uint64_t other_bytes = 0;  // All that it sent but payload.
     Instant message_at;
+    std::uint32_t messages = 0;
     std::map<RegionId, Instant> gave_up_at;
     bool paused = false;
     std::optional<RegionId> lossy_peer;  // The kernel reports that a quarter is sent again.
@@ -243,24 +247,47 @@ TEST_F(LargeTrafficTest, FramingAndControlStaySmall) {
   EXPECT_LT(other_share, 0.03);
 }
 
-TEST_F(LargeTrafficTest, MessagesFromAllPeersAtOnceFitAThinAndFullLink) {
-  constexpr double kShare = 0.12;
-  hubs_[0].traffic.SetShare(kShare);
-  for (RegionId from = 1; from < regions_; ++from) Flood(from, 0);
-  Run(6s);
-  hubs_[0].in = {};
-  Run(6s);
+// Region 0 has a thin and full link, and all others send it messages at once.
+class CrowdedLinkTest : public LargeTrafficTest {
+ protected:
+  void ExpectToFit(int messages, std::size_t bytes) {
+    constexpr double kShare = 0.12;
+    hubs_[0].traffic.SetShare(kShare);
+    for (RegionId from = 1; from < regions_; ++from) Flood(from, 0);
+    Run(6s);
+    hubs_[0].in = {};
+    Run(6s);
+    std::mt19937 random(1);
+    for (RegionId from = 1; from < regions_; ++from) {
+      for (int message = 0; message < messages; ++message) {
+        Bytes noise(bytes);
+        for (std::byte& each : noise) each = static_cast<std::byte>(random());
+        hubs_[from].traffic.Add(
+            {from, 0, wire::SMALL_MESSAGE, 0, {}, "", MakeBlob(std::move(noise))});
+      }
+    }
+    EXPECT_GT(Run(6s), 0.6 * kShare);
+    EXPECT_LT(hubs_[0].in.share(), kShare);
+    Run(2s);
+    EXPECT_EQ(hubs_[0].messages, messages * (regions_ - 1));
+  }
+};
+
+TEST_F(CrowdedLinkTest, ManyShortMessagesFit) { ExpectToFit(60, 300); }
+TEST_F(CrowdedLinkTest, AFewLongOnesFit) { ExpectToFit(3, kSmallMessageBytes); }
+
+TEST_F(TrafficTest, ALongMessageCrossesTheThinnestLink) {
+  hubs_[0].traffic.SetShare(4 * kLeastKbitSOfWorker * 1000.0 / 8 / kBudgetBytesPerS);
+  Run(5s);
   std::mt19937 random(1);
   for (RegionId from = 1; from < regions_; ++from) {
-    for (int message = 0; message < 60; ++message) {
-      Bytes noise(300);
-      for (std::byte& each : noise) each = static_cast<std::byte>(random());
-      hubs_[from].traffic.Add(
-          {from, 0, wire::SMALL_MESSAGE, 0, {}, "", MakeBlob(std::move(noise))});
-    }
+    Bytes noise(kSmallMessageBytes);
+    for (std::byte& each : noise) each = static_cast<std::byte>(random());
+    hubs_[from].traffic.Add({from, 0, wire::SMALL_MESSAGE, 0, {}, "", MakeBlob(std::move(noise))});
   }
-  EXPECT_GT(Run(6s), 0.6 * kShare);
-  EXPECT_LT(hubs_[0].in.share(), kShare);
+  Run(4s);
+  EXPECT_EQ(hubs_[0].messages, regions_ - 1);
+  for (const Hub& hub : hubs_) EXPECT_TRUE(hub.gave_up_at.empty());
 }
 
 TEST_F(TrafficTest, OneSenderFillsALinkAndMoreDoNotOverfillIt) {
