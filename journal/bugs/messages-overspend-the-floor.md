@@ -14,6 +14,15 @@ Ours had 32 regions on 0.93 Mbit/s, 100,000 values and steps of 0.16 s. The lead
 The first is the likely cause of the 113%, but no real run of ours overspent a link's incoming side at this budget. The first two fixes alone left the 101.4%.
 With all three, two runs peaked at 99.6% and 99.5%, and kept every promise. The second had a goodput of only 0.84.
 
-**What is left.** A later run with 1,000 sites sent such a region 105.6% of its budget over 5 s. The cause is unknown, and no test shows it.
+**Two more causes.** A later run with 1,000 sites sent such a region 105.6% of its budget over 5 s.
 
-**Test.** `LargeTrafficTest.MessagesFromAllPeersAtOnceFitAThinAndFullLink`, and `CutPolicyTest.VersionsLeaveTheLeaderTimeToTellOfThem`.
+| Cause | How it showed | Fix |
+|---|---|---|
+| A small message left whole once any credit was there, so each peer could overdraw by 4 KiB. Many sites make such messages | 113.6% in virtual time. The first test's messages had only 300 bytes | A message is packed first, and waits until both budgets have room for all but 250 of its bytes. Nothing passes it |
+| Packets' headers were counted at the next poll, and a leader tells 31 hubs several things in that time | A leader sent 100.3% in the lab, with 32 regions on 0.93 Mbit/s and two cuts of six | Each frame pays for one header at once, and the poll corrects that |
+
+The same scenario then peaked at 99.2%, in one run. The second cause is inferred, and no test needs its fix. The run with 1,000 sites was not repeated.
+
+**A wrong guess.** We suspected the swaps of revocations, which no budget counts at the hub that asks. A swap takes 1,250 bytes each way, or 0.2% of those 5 s, and the hub that answers counts it as a handshake.
+
+**Tests.** `CrowdedLinkTest.*`, `TrafficTest.ALongMessageCrossesTheThinnestLink`, and `CutPolicyTest.VersionsLeaveTheLeaderTimeToTellOfThem`.
