@@ -153,17 +153,24 @@ and that list now also has unfinished files, which are marked so. Once the check
 Four raised an alarm on a stream's repeated file. Each such file seemed to be an unfinished one, which may repeat, but that wasn't traced. In one run, a step spent 11 s in the library, probably waiting for samples.
 Twenty-three drawn upgrades from 0.3.0 kept their digests.
 
+**On commit 0e3087e1,** 14 recorded runs had 1,092 faults, now with chains of relays, slow disks and edits of the cluster file. None lost a version or doubled any work.
+The earlier records were gone, so the tester traced each repeated file of these: 52 had lost rows, the sites of 8 had ended, and 2 had padded a last batch. So those alarms were the checker's.
+It now allows unfinished lists only for streams, and wants a trained row for each such file. Its forged records showed one blind spot: any bar on versions excused a set's repeats. With that mended it caught 83 forgeries, skipped 2, and missed none.
+Five runs still had an alarm. Three met documented limits, and one the late undo of a rewind, which is mended since. One broke a time limit of P6, probably since the tester's slow disk also slowed the runtime folder.
+About 70 drawn runs of the clients and 75 of the operator's commands lost nothing either. Their testers' finds came from reading the code.
+
 **Leads that nobody has tried:**
 
-- `backup --allow-old --keep 1` from an older disk may delete a newer backup. Once, such a backup had version 176 where its hub had shown 182.
-- A run from a backup may give a demoted region its vote again, with no notice. A spare may overwrite a copy that 0.3.0 made of another history.
+- A far operator's `pin` may starve if the pins change faster than a round trip. `step(0)` moves a lone NumPy site's schedule.
+- A stream with 5 bad files among 16 once also failed two sound ones. A site exits with 1 if a bad sample's last try is its last update.
+- `init --from` refuses six kinds of transformers model, among them `marian` and `nomic_bert`. Uploads to a bucket, real systemd and real pods got no test from outside.
+- A spare may overwrite a copy that 0.3.0 made of another history.
 - A NumPy site that is reset during a wait for samples writes to its arrays, which a loop with its own copy would undo.
 - A restore may keep the old rule's `outage`. A checkpoint's fetch of over 10 s may let a new site join at an old version.
 - Under `datasets` 5, a shuffle with no buffer may number files wrongly. DeepSpeed's `OneCycle` may get another momentum in its first step.
 - Seen once: with every `fsync` at 0.7 s, `promote` took over 50 s. A link with a ninth of the budget slowed a small model's versions threefold. Two sites of a stream exited with 1 under faults.
 - A branch on the main run's addresses may send `restore` to the main run.
-- A delayed `unpin` or `release` may override a later command, and repeating an interrupted `restore` may lose the first one's undo.
-- `remove-region` with all hubs stopped may remove a promoted voter.
+- Repeating an interrupted `restore` may lose the first one's undo.
 - Seen once: the restart of a hub that was left behind slowed the run tenfold for 15 s. Wide regions behind a thin relay had fetched nothing after 120 s.
 - Seen once: `catch_up` reached 100 while the run stood at 10, by counting refused steps. A `ChainedScheduler` that was made after its optimizer's load had a tenth of its rate.
 - Seen once: Lightning with `limit_train_batches` and accumulation never trained its last batch.
