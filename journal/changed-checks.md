@@ -549,3 +549,10 @@ All 13 were run at b762865e, and nine were caught. The other four had decayed un
 | `serve-an-older-version` | A cut-off hub with an empty disk now admits nobody, so the run never reached the fault | The hub returns on an old disk |
 
 The expected failure for [a narrow count](bugs/int64-count-is-rounded.md) had been deleted with the shared buffers. It is back, with a known issue.
+
+## The chart
+
+| Check | Change |
+|---|---|
+| `test_the_sites_of_a_removed_region_are_told` | Renders through a stand-in for Kubernetes, as `helm upgrade` does, and also checks the second upgrade. It waits 120 s for the site, where the expected failure waited 10 s |
+| The pods of `tests/package/pods.py` | Listen on `[::]` as rendered, and no longer on loopback alone |

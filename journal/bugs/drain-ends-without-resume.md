@@ -10,7 +10,7 @@ A head's stop, a reboot, or a takeover by a spare that had just started did the 
 **Fix.** The ledger records which regions are drained, and each head follows its ledger. The file, its inheritance and its rules are deleted.
 A wish names the entry that last changed the drains, so one that a paused hub reads late changes nothing.
 
-A drain can now be forgotten after an upgrade. So `status` says since when a hub is drained and whether sites train on, and `HeadwaterDrainForgotten` pages after ten minutes of that.
+A drain can now be forgotten after an upgrade. So `status` says when the last drain or resume was, and whether sites train on, and `HeadwaterDrainForgotten` pages after ten minutes of that.
 
 **Turned down.** Keeping the file in the data folder. That is lost with a disk, and can't tell a hub that was down of a `resume`.
 

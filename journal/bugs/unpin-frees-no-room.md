@@ -15,3 +15,6 @@ With three full disks it took 93 s: five tries at one version, and then a minute
 `test_a_stop_on_full_disks_loses_no_work_if_room_is_made_meanwhile` shows what the wait is for.
 
 **Cost.** None.
+
+**No fix is possible for that wait.** Those two tests are the same run until room is made, which may be at any moment of the wait. A stop that ends soon passes the first, and in the second loses work that has a receipt.
+No disk can take that work, and its sites may have left. SIGINT and `--stop-s` let the operator choose the loss.

@@ -6,6 +6,9 @@ imagePullSecrets: []
 
 # The regions whose hubs run in this Kubernetes cluster. Empty means all of them.
 regions: []
+# Removed regions whose pods are to stay, and tell their sites. `helm upgrade` finds those itself.
+# Name them only if your tool renders the chart without asking Kubernetes.
+leaving: []
 # An eviction is a reboot. With fewer voters, one eviction during another outage stops the run.
 leastVoters: 5
 

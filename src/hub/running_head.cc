@@ -505,8 +505,10 @@ class RunningHead final : private HubView, public StripeHost {
       const std::optional<std::uint64_t> chosen = head_->agreement().ledger().version();
       const bool level =
           whole() && (served ? std::optional(served->number) : std::nullopt) == chosen;
+      // A hub that is cut off can't hear of a drain.
+      const bool rests = head_->at_rest() || (!head_->agreement().leader() && head_->idle());
       // Only its grant settles the deltas of the process before it.
-      const bool settled = head_->at_rest() && head_->incarnation() != 0;
+      const bool settled = rests && head_->incarnation() != 0;
       proto::Answer::Rest rest;
       rest.set_reached(level && settled);
       if (chosen) rest.set_version(*chosen);

@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "net/acceptor.h"
 #include "net/channel.h"
 
 namespace headwater {
@@ -43,7 +44,7 @@ Result<std::unique_ptr<HttpServer>> HttpServer::Start(const std::string& address
     asio::io_context io;
     const auto found =
         tcp::resolver(io).resolve(HostOf(address), address.substr(address.rfind(':') + 1));
-    tcp::acceptor acceptor(io, found.begin()->endpoint());
+    tcp::acceptor acceptor = OpenAcceptor(io.get_executor(), found.begin()->endpoint());
     server->loopback_ = acceptor.local_endpoint().address().is_loopback();
     server->address_ = fmt::format("{}:{}", address.substr(0, address.rfind(':')),
                                    acceptor.local_endpoint().port());

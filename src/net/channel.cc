@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "net/acceptor.h"
 #include "net/connect.h"
 #include "net/coroutines.h"
 #include "net/descriptors.h"
@@ -316,7 +317,7 @@ Result<std::unique_ptr<Listener>> Listen(asio::io_context& io, TlsContext tls,
   WarnIfHidden(at->host, *own);
   try {
     // This constructor sets SO_REUSEADDR, so a restarted hub gets its port back at once.
-    Tcp::acceptor acceptor(asio::make_strand(io), Tcp::endpoint(*own, at->port));
+    Tcp::acceptor acceptor = OpenAcceptor(asio::make_strand(io), Tcp::endpoint(*own, at->port));
     CloseOnExec(acceptor.native_handle());
     const std::uint16_t port = acceptor.local_endpoint().port();
     return std::unique_ptr<Listener>(std::make_unique<TlsListener>(

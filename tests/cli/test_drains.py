@@ -118,7 +118,7 @@ def test_a_drain_outlasts_reboots_and_a_lost_disk_and_status_says_what_ends_it(t
         eventually(lambda: "Sites train on" in call("status", hubs.folder).stdout)
         said = call("status", hubs.folder).stdout
         assert "`headwater resume`" in said
-        assert "by an order of 20" in said
+        assert "`resume` was at 20" in said
         assert hubs.status("north")["version"] == closing
         output("resume", hubs.folder)
         hubs.advance("north")
@@ -139,6 +139,17 @@ def test_a_new_region_begins_drained_only_while_the_whole_run_is(tmp_path):
         for region in ("north", "east"):
             assert output("resume", hubs.folder, "--region", region) == f"{region}: resumed\n"
         assert not begins_drained("south")
+
+
+def test_the_drain_of_a_hub_that_is_down_says_that_it_lasts(tmp_path):
+    with Hubs(tmp_path, "beat = 0.3") as hubs:
+        hubs.begin("north")
+        hubs.kill("west")
+        said = refusal("drain", hubs.folder, "--region=west", "--timeout-s=60")
+        assert "west didn't answer" in said
+        assert "lasts until `headwater resume`" in said
+        hubs.serve("west")
+        eventually(lambda: hubs.status("west").get("drained"))
 
 
 def count_grants(hubs, region="east"):

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import re
 import shutil
 import signal
 import socket
@@ -131,6 +132,24 @@ def test_commands_that_meet_a_fault_go_on_at_another_hub(tmp_path, fault):
         assert f"restored version {kept}" in history
         assert "west: the region is quarantined" in members
         assert f"restores version {kept}" in ledger
+
+
+def test_a_drain_names_a_hub_that_is_cut_off_and_waits_only_if_that_has_work(tmp_path):
+    with WiredHubs(tmp_path) as hubs:
+        hubs.begin("north")
+        hubs.stop("oslo")
+        output("drain", hubs.folder)
+        output("resume", hubs.folder)
+        hubs.cut("north")
+        eventually(lambda: not hubs.status("north")["leader"])
+        said = output("drain", hubs.folder, "--timeout-s=60", "--wait-s=60")
+        assert re.search("north: at rest on version .* cut off", said)
+
+        hubs.site("bergen", "north")
+        eventually(lambda: hubs.events("bergen", "receipt"))
+        assert "north didn't come to rest" in refusal("drain", hubs.folder, "--wait-s=1")
+        hubs.cut(None)
+        assert "cut off" not in output("drain", hubs.folder)
 
 
 def test_a_hub_that_missed_a_change_of_voters_does_not_name_them(tmp_path):

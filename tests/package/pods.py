@@ -1,10 +1,13 @@
 """Runs what the Helm chart renders, as Kubernetes would, but as processes on loopback."""
 
+import json
 import re
 import shutil
 import subprocess
 import tempfile
+import threading
 from http.client import HTTPConnection, HTTPException
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import yaml
@@ -61,8 +64,8 @@ class Pods(Hubs):
         for volume in spec["template"]["spec"]["volumes"]:
             folder = folders[volume["name"]] = Path(tempfile.mkdtemp(dir=self.root))
             for path, text in self.project(volume):
-                probed = f'"0.0.0.0:{hub["ports"][0]["containerPort"]}"'
-                text = text.replace(probed, f'"127.0.0.1:{self.probes[name][0]}"')
+                probed = f'"[::]:{hub["ports"][0]["containerPort"]}"'
+                text = text.replace(probed, f'"[::]:{self.probes[name][0]}"')
                 (folder / path).parent.mkdir(exist_ok=True)
                 (folder / path).write_text(self.resolve(text))
         mounts = {each["mountPath"]: folders[each["name"]] for each in hub["volumeMounts"]}
@@ -90,7 +93,7 @@ class Pods(Hubs):
         for name, service in self.objects["Service"].items():
             for port in service["spec"]["ports"]:
                 text = text.replace(f'"{name}:{port["port"]}"', f'"127.0.0.1:{port["port"]}"')
-        return text.replace('"0.0.0.0:', '"127.0.0.1:')
+        return text
 
     def is_ready(self, name):
         """None if it doesn't answer."""
@@ -105,8 +108,58 @@ class Pods(Hubs):
             probe.close()
 
 
-def rendered(folder):
-    return render(f"--set-file=cluster={folder}/cluster.toml", "--set=leastVoters=1")
+def rendered(folder, *options):
+    return render(f"--set-file=cluster={folder}/cluster.toml", "--set=leastVoters=1", *options)
+
+
+def upgraded(folder, installed):
+    """What `helm upgrade` renders, with a stand-in for Kubernetes that has those objects."""
+    answers = {
+        "/version": {"major": "1", "minor": "30", "gitVersion": "v1.30.0"},
+        "/api": {"kind": "APIVersions", "versions": ["v1"]},
+        "/apis": {"kind": "APIGroupList", "groups": []},
+        "/api/v1/namespaces/default/configmaps/run": installed["ConfigMap"]["run"],
+    }
+    for kind, named in installed.items():
+        version = next(iter(named.values()))["apiVersion"]
+        group = version.rpartition("/")[0]
+        listed = {"kind": "APIResourceList", "groupVersion": version, "resources": []}
+        answers.setdefault(f"/api{'s' if group else ''}/{version}", listed)["resources"].append(
+            {"name": f"{kind.lower()}s", "kind": kind, "namespaced": True, "verbs": ["get"]}
+        )
+        if group:
+            versions = [{"groupVersion": version, "version": "v1"}]
+            answers["/apis"]["groups"].append({"name": group, "versions": versions})
+
+    class Api(BaseHTTPRequestHandler):
+        def do_GET(self):
+            answer = answers.get(self.path.partition("?")[0])
+            self.send_response_only(200 if answer else 404)
+            self.send_header("Content-Type", "application/json")
+            self.end_headers()
+            self.wfile.write(json.dumps(answer or {}).encode())
+
+    with ThreadingHTTPServer(("127.0.0.1", reserve_ports(1)[0]), Api) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        address = f"http://127.0.0.1:{server.server_port}"
+        file = folder.with_name("kubeconfig")
+        config = {
+            "clusters": [{"name": "own", "cluster": {"server": address}}],
+            "contexts": [{"name": "own", "context": {"cluster": "own"}}],
+            "current-context": "own",
+        }
+        file.write_text(json.dumps(config))
+        try:
+            return rendered(
+                folder,
+                "--dry-run=server",
+                "--is-upgrade",
+                "--disable-openapi-validation",
+                f"--kubeconfig={file}",
+                f"--kube-apiserver={address}",
+            )
+        finally:
+            server.shutdown()
 
 
 def file_of_pods(folder):

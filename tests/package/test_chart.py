@@ -1,11 +1,12 @@
 """The Helm chart, and its command lines as real processes."""
 
 import shutil
+import socket
 import tomllib
 
 import pytest
 from command import call, eventually, objects, output, refusal
-from pods import CHART, HELM, Pods, files_in, helm, render
+from pods import CHART, HELM, Pods, files_in, helm, render, rendered, upgraded
 
 pytestmark = pytest.mark.skipif(not HELM, reason="needs helm: see .ci/install-helm")
 FIVE = ["north", "east", "south", "west", "center"]
@@ -122,3 +123,47 @@ def test_a_run_of_another_shape_begins(tmp_path, regions, options):
         pods.site("oslo", "north")
         pods.advance("north")
         eventually(lambda: all(map(pods.is_ready, pods.names)))
+
+
+def test_the_sites_of_a_removed_region_are_told_and_the_next_upgrade_ends_its_pods(tmp_path):
+    with Pods(tmp_path, ["north", "east", "west", "south"]) as pods:
+        files = {name: pods.create(name)["/etc/headwater"] / "cluster.toml" for name in pods.names}
+        output("begin", pods.folder, "--timeout-s=100")
+        site = pods.site("lima", "south")
+        pods.advance("south")
+        output("demote", pods.folder, "--region=south", "--timeout-s=60")
+        pods.advance("south")
+        output("remove-region", pods.folder, "--region=south")
+        pods.objects = upgraded(pods.folder, pods.objects)
+        assert pods.objects == rendered(pods.folder, "--set=leaving={south}")
+        assert "run-south-0" in pods.objects["StatefulSet"]
+        # Its pod is never ready again, and must not hold up evictions.
+        [others] = pods.objects["PodDisruptionBudget"]["run"]["spec"]["selector"][
+            "matchExpressions"
+        ]
+        assert (others["operator"], others["values"]) == ("NotIn", ["south"])
+
+        file = files["run-south-0"]
+        file.with_name("new").write_text(
+            pods.resolve(pods.objects["ConfigMap"]["run"]["data"][file.name])
+        )
+        file.with_name("new").replace(file)
+        assert site.wait(120) == 1
+        assert "removed" in pods.log("lima")
+        assert "run-south-0" not in upgraded(pods.folder, pods.objects)["StatefulSet"]
+
+
+def test_a_pod_answers_over_ipv4_and_ipv6(tmp_path):
+    try:
+        socket.create_server(("::1", 0), family=socket.AF_INET6).close()
+    except OSError:
+        pytest.skip("loopback has no IPv6 here")
+    with Pods(tmp_path, ["north"]) as pods:
+        pods.create("run-north-0")
+        output("begin", pods.folder, "--timeout-s=100")
+        pods.site("oslo", "north")
+        pods.advance("north")
+        eventually(lambda: pods.is_ready("run-north-0"))
+        socket.create_connection(("::1", pods.probes["run-north-0"][0])).close()
+        pods.edit('"127.0.0.1:', '"[::1]:')
+        pods.advance("north")

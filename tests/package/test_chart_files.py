@@ -6,7 +6,6 @@ import tomllib
 import pytest
 import yaml
 from command import call, output
-from known_bug import known_bug
 from pods import HELM, ROOT, file_of_pods
 
 pytestmark = pytest.mark.skipif(not HELM, reason="needs helm: see .ci/install-helm")
@@ -29,8 +28,8 @@ def test_pods_with_ipv6_addresses_listen_on_ipv6(tmp_path):
 def test_pods_with_only_names_listen_on_ipv6_too(tmp_path):
     output("init", tmp_path, "--region=north=hub.example")
     text = file_of_pods(tmp_path)
-    with known_bug("the chart can't know what a name stands for"):
-        assert "[::]" in text
+    assert "[::]" in text
+    assert "0.0.0.0" not in text
 
 
 def test_an_alert_fires_when_all_pods_are_gone_from_prometheus(tmp_path):

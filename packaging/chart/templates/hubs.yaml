@@ -4,6 +4,14 @@
   {{- fail (printf "cluster is no cluster file (%s); use --set-file cluster=DIR/cluster.toml" (default "it has no [[region]]" $cluster.Error)) }}
 {{- end }}
 
+{{- /* A hub tells its sites of its removal, so its pods stay for the upgrade that brings that news. */}}
+{{- $leaving := .Values.leaving }}
+{{- $installed := lookup "v1" "ConfigMap" .Release.Namespace .Release.Name | dig "data" "cluster.toml" "" | fromToml }}
+{{- range $installed.region }}
+  {{- if not .removed }}{{ $leaving = append $leaving .name }}{{ end }}
+{{- end }}
+
+{{- $removed := list }}
 {{- $voters := 0 }}
 {{- $known := list }}
 {{- $names := list }}
@@ -18,21 +26,20 @@
     {{- $_ := set $caps (print "caps of " $region.name) (print "{" (join "," $pairs) "}") }}
     {{- $_ := set $region "caps" (print "caps of " $region.name) }}
   {{- end }}
-  {{- $here := and (not $region.removed) (or (not $.Values.regions) (has $region.name $.Values.regions)) }}
+  {{- if $region.removed }}{{ $removed = append $removed $region.name }}{{ end }}
+  {{- $here := and (or (not $region.removed) (has $region.name $leaving)) (or (not $.Values.regions) (has $region.name $.Values.regions)) }}
   {{- range $number, $machine := default (list $region) $region.machine }}
     {{- $name := printf "%s-%s-%d" $.Release.Name $region.name $number | lower | replace "_" "-" | replace "." "-" }}
     {{- $ports := dict }}
-    {{- $has6 := contains "[" (print $machine.hub_address $machine.site_address $machine.peer_address) }}
-    {{- $any := ternary "[::]:" "0.0.0.0:" $has6 }}
     {{- range $kind := list "hub" "site" "peer" }}
       {{- with get $machine (print $kind "_address") }}
         {{- $port := splitList ":" . | last }}
         {{- $_ := set $ports $kind $port }}
-        {{- $_ := set $machine (print $kind "_listen") (print $any $port) }}
+        {{- $_ := set $machine (print $kind "_listen") (print "[::]:" $port) }}
         {{- if hasPrefix "127.0.0.1:" . }}{{ $_ := set $machine (print $kind "_address") (print $name ":" $port) }}{{ end }}
       {{- end }}
     {{- end }}
-    {{- $_ := set $machine "metrics_address" (print $any $.Values.metricsPort) }}
+    {{- $_ := set $machine "metrics_address" (print "[::]:" $.Values.metricsPort) }}
     {{- if $here }}
       {{- if or (gt (len $name) 52) (has $name $names) }}
         {{- fail (printf "the name %s has over 52 characters, or fits two regions; rename the release or the region" $name) }}
@@ -45,7 +52,7 @@
   {{- end }}
 {{- end }}
 
-{{- range .Values.regions }}
+{{- range concat .Values.regions .Values.leaving }}
   {{- if not (has . $known) }}{{ fail (printf "the cluster file has no region %q" .) }}{{ end }}
 {{- end }}
 {{- if lt (int $voters) (int .Values.leastVoters) }}
@@ -70,3 +77,6 @@ spec:
   maxUnavailable: 1
   selector:
     matchLabels: {app.kubernetes.io/name: headwater, app.kubernetes.io/instance: {{ quote .Release.Name }}}
+    {{- with $removed }}
+    matchExpressions: [{key: headwater/region, operator: NotIn, values: {{ toJson . }}}]
+    {{- end }}

@@ -41,7 +41,11 @@ struct Target {
   [[nodiscard]] bool knows() const {
     return answered() && answer->rest().drains().changed_at() >= ordered_at;
   }
-  [[nodiscard]] bool at_rest() const { return knows() && answer->rest().reached(); }
+  // What an earlier drain has brought about doesn't count.
+  [[nodiscard]] bool at_rest() const {
+    return answered() && answer->rest().reached() &&
+           (knows() || !IsDrained(answer->rest().drains(), id));
+  }
   [[nodiscard]] std::optional<std::uint64_t> version() const {
     return answer->rest().has_version() ? std::optional(answer->rest().version()) : std::nullopt;
   }
@@ -121,6 +125,13 @@ std::string NamesWhere(const Targets& targets, const Test& test) {
   return fmt::to_string(fmt::join(names, ", "));
 }
 
+// One that has answered, and if possible isn't cut off. Null if there is none.
+const Target* WitnessAmong(const Targets& targets) {
+  auto found = std::ranges::find_if(targets, &Target::knows);
+  if (found == targets.end()) found = std::ranges::find_if(targets, &Target::answered);
+  return found == targets.end() ? nullptr : &*found;
+}
+
 Error NotYet(std::string cause) { return {ErrorCode::kUnavailable, std::move(cause)}; }
 
 // A hub that this machine can't reach may still be making versions with the others.
@@ -148,12 +159,17 @@ Status CheckSilentAreOut(Targets& targets, HubChannel& witness) {
 // kUnavailable means that waiting may help. Hubs come to rest one by one, and a later one's last
 // delta is news to the earlier ones.
 Status CheckRest(Targets& targets, const Arguments& arguments, const Status& ordered) {
-  const auto first = std::ranges::find_if(targets, &Target::answered);
+  const Target* first = WitnessAmong(targets);
   const std::string refusing = NamesWhere(targets, [](const Target& target) {
     return !target.answered() && target.answer.error().code == ErrorCode::kRefused;
   });
   if (!refusing.empty()) return Error{ErrorCode::kRefused, refusing + " refused"};
-  if (first == targets.end()) return Error{ErrorCode::kNotFound, "no hub answered"};
+  if (first == nullptr) {
+    const std::string silent = NamesWhere(targets, std::not_fn(&Target::answered));
+    return Error{ErrorCode::kNotFound, ordered.ok()
+                                           ? silent + " didn't answer, and so may not be at rest"
+                                           : "no hub answered"};
+  }
   if (!ordered.ok()) {
     return Error{ordered.error().code,
                  fmt::format("{} didn't come to rest, as the drain isn't in the ledger: {}",
@@ -228,7 +244,7 @@ std::string LastWorkOf(RegionId region, const std::vector<LedgerEntry>& entries)
 void PrintLackingWork(const Targets& targets) {
   if (std::ranges::all_of(targets, &Target::answered)) return;
   const std::vector<LedgerEntry> entries =
-      LastEntries(*std::ranges::find_if(targets, &Target::answered)->channel, kEntriesSearched);
+      LastEntries(*WitnessAmong(targets)->channel, kEntriesSearched);
   for (const Target& target : targets) {
     if (target.answered() || target.heard_at_rest) continue;
     fmt::print(
@@ -259,7 +275,7 @@ std::string AwaitKept(HubChannel& hub, std::uint64_t mean, Instant listed_by, In
 }
 
 void PrintRunningMean(const Targets& targets, Instant listed_by, Instant stored_by) {
-  HubChannel& hub = *std::ranges::find_if(targets, &Target::answered)->channel;
+  HubChannel& hub = *WitnessAmong(targets)->channel;
   std::vector<LedgerEntry> entries = LastEntries(hub, kEntriesSinceVersion);
   std::erase_if(entries, [](const LedgerEntry& entry) { return !entry.version; });
   if (entries.empty() || !entries.back().closing || entries.back().outer_carry == 0) return;
@@ -279,7 +295,10 @@ std::string StateOf(const Target& target) {
   }
   if (!target.at_rest()) return "not yet; `headwater status` says what it waits for";
   const std::optional<std::uint64_t> version = target.version();
-  return version ? fmt::format("at rest on version {}", *version) : "at rest, with no version yet";
+  return (version ? fmt::format("at rest on version {}", *version)
+                  : "at rest, with no version yet") +
+         (target.knows() ? ""
+                         : ". It is cut off, and learns of the drain once it hears the leader");
 }
 
 Status RunDrain(const Arguments& arguments) {
@@ -306,10 +325,11 @@ Status RunDrain(const Arguments& arguments) {
       break;
   }
   for (const Target& target : *targets) fmt::print("{}: {}\n", target.region, StateOf(target));
-  if (std::ranges::none_of(*targets, &Target::answered)) return rest;
   // The hubs may have been starting at the first check.
-  if (Status listed = CheckNoneIsLeftOut(*cluster, arguments); !listed.ok())
-    rest = std::move(listed);
+  if (WitnessAmong(*targets) != nullptr) {
+    if (Status listed = CheckNoneIsLeftOut(*cluster, arguments); !listed.ok())
+      rest = std::move(listed);
+  }
   if (rest.ok()) {
     PrintLackingWork(*targets);
     const Instant listed_by =

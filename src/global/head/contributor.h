@@ -52,6 +52,8 @@ class Contributor {
     return region_.view().open_base || sealing_ || (adoption_ && adoption_->dropped) ||
            !outbox_.empty();
   }
+  // Whether none of its sites trains, and every update has its verdict.
+  [[nodiscard]] bool idle() const { return !has_work() && region_.view().at_rest; }
   // Whether it or the ledger has work that no closing version has followed yet.
   [[nodiscard]] bool unclosed() const;
 

@@ -557,8 +557,10 @@ std::string Head::waiting_for() const {
   if (turn_.asked()) return "it stops once enough other regions vote for its spare to recover";
   if (contributor_->intake() != Intake::kAll) {
     const auto ordered = static_cast<std::time_t>(context_.ledger.drains().time_s());
-    return fmt::format("it is {}, by an order of {:%F %R} UTC; only `headwater resume` undoes that",
-                       at_rest() ? "drained" : "draining", fmt::gmtime(ordered));
+    return fmt::format(
+        "it is {}; only `headwater resume` undoes that. The run's last `drain` or `resume` was at "
+        "{:%F %R} UTC",
+        at_rest() ? "drained" : "draining", fmt::gmtime(ordered));
   }
   return "";
 }

@@ -88,6 +88,7 @@ class Head : private AgreementHost {
   // their verdicts.
   [[nodiscard]] Intake intake() const { return contributor_->intake(); }
   [[nodiscard]] bool at_rest() const { return contributor_->at_rest(); }
+  [[nodiscard]] bool idle() const { return contributor_->idle(); }
   [[nodiscard]] bool unclosed() const { return contributor_->unclosed(); }
   // Or may be, since the leader has yet to say.
   [[nodiscard]] bool closing_is_due() const { return agenda_.closing() || !HasLeadersAgenda(); }
