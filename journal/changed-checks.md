@@ -460,10 +460,10 @@ Of 93 such closings in `history_test` and the simulator, 85 were within 0.0005 o
 |---|---|
 | `test_a_stop_ends_a_drain_also_while_the_head_waits_for_a_stripe` | Demands the opposite, under the name `test_a_drain_outlasts_a_stop_while_the_head_waits_for_a_stripe` |
 | `test_a_drain_outlasts_crashes_and_resume_says_so` | `resume` now succeeds while a hub is down, and that hub must train when it returns |
-| `test_a_drain_names_a_dead_regions_last_work_and_fails_for_a_live_one_out_of_reach` | A hub that the command can't reach is now drained through the ledger. So the command must succeed, and that hub must be at rest |
+| `test_a_drain_names_a_dead_regions_last_work_and_fails_for_a_live_one_out_of_reach` | A hub that the command can't reach is now drained through the ledger. So the command must succeed, and that hub must be at rest. `test_a_drain_fails_while_a_hub_out_of_its_reach_has_work` has the refusal |
 | `test_no_command_takes_another_hub_at_the_same_address_for_the_named_one` | `resume` succeeds, since the named hub does resume. The test now also checks that hub, and the other after each command |
 | Tests and `tests/package/guest.sh` that start a drained run and expect versions | Run `resume` first |
-| `test_a_restarted_hub_is_not_at_rest_before_its_earlier_work_is_judged` | Unchanged, but its first `drain` now fails for want of a majority, before the rule that it was written for |
+| `test_a_restarted_hub_is_not_at_rest_before_its_earlier_work_is_judged` | Cuts its hub off, where it killed the other voters, since a drain needs a majority |
 | The drains of `--kind life`, and the mutant `a-spare-keeps-its-drain` | Deleted with the file that they checked. `Drains.NoFaultEndsOne` checks the ledger's drains |
 
 ## Tests of the clients that changed with a fix
@@ -486,7 +486,7 @@ Of 93 such closings in `history_test` and the simulator, 85 were within 0.0005 o
 
 | Check | Change |
 |---|---|
-| `test_a_backup_to_a_bucket_stays_within_the_budget` | Half the values, since a paced upload of a small part takes twice as long. The limit is the same, and one burst would still pass it by a quarter |
+| `test_a_backup_to_a_bucket_stays_within_the_budget` | Waits 300 s for the command, since a paced upload of a small part takes twice as long. The values and the limit are the same |
 | `test_an_export_that_names_a_far_region_keeps_to_its_budget` | A smaller model, since the export now takes its time. It must succeed, and keep to a quarter of the budget, where a refusal or the whole budget passed before |
 | `test_an_export_from_another_regions_hub_keeps_to_its_budget` | Its last export has `--local`, or it would take nine minutes |
 ## The rest of the checks that were loosened before 0.3.0

@@ -13,4 +13,7 @@
 **Cost.** None.
 
 **What is left.** A spare that has restarted doesn't start from its copy, which may be from before the run was started over. `test_a_rebooted_spare_gives_a_backup_of_its_copy` is expected to fail.
-By the code, a copy also can't prove a checkpoint whose digest its ledger doesn't have yet. A `verify` that writes a backup would mend the first.
+By the code, a copy also can't prove a checkpoint whose digest its ledger doesn't have yet. 
+
+The operator can get the first one's backup by renaming the copy to a store, as the runbook says and `test_a_rebooted_spare_gives_a_backup_once_the_operator_has_made_its_copy_a_store` shows.
+The spare doesn't do that itself. If it was down while the run was started over, its disk and what it hears are the same as here, and it would take over with the old run's ledger.

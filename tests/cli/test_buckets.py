@@ -110,7 +110,7 @@ def test_a_bucket_keeps_backups_and_each_mistake_is_named(hubs, endpoint, tmp_pa
 
 def test_a_backup_to_a_bucket_stays_within_the_budget(hubs, endpoint, monkeypatch):
     hubs.serve_all()
-    hubs.site("oslo", "north", values=50_000)
+    hubs.site("oslo", "north", values=100_000)
     hubs.advance("north", 1)
     output("drain", hubs.folder)
     hubs.kill("oslo")
@@ -118,10 +118,15 @@ def test_a_backup_to_a_bucket_stays_within_the_budget(hubs, endpoint, monkeypatc
     [port] = reserve_ports(1)
     wan = Nat({port: int(endpoint.rpartition(":")[2])})
     monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{port}")
-    back_up(hubs.folder, "s3://pail/run")
+    words = ("backup", hubs.folder, "s3://pail/run", "--timeout-s=60")
+    assert hubs.start("backup", BIN / "headwater", *words).wait(300) == 0, hubs.log("backup")
     wan.ended = True
     most = max(sum(size for t, size in wan.carried if 0 <= t - t0 < 5) for t0, _ in wan.carried)
     assert 8 * most / 5 <= 0.5e6
+    # The hub makes room from the first request on, for as long as the values take at its pace.
+    room_ends = wan.carried[0][0] + 1.2 * 64 * 100_000 / (0.5e6 / 4)
+    with known_bug("an upload lags the hub by a chunk"):
+        assert sum(size for t, size in wan.carried if t > room_ends) < 8 * 100_000 / 2
 
 
 @contextmanager

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 from command import BIN, call, eventually, objects, output, refusal
 from hubs import Hubs, SharingHubs, SufferingHub
+from test_one_bad_hub import WiredHubs
 
 
 @pytest.fixture
@@ -170,18 +171,18 @@ def test_a_drain_outlasts_a_stop_while_the_head_waits_for_a_stripe(tmp_path):
 
 
 def test_a_restarted_hub_is_not_at_rest_before_its_earlier_work_is_judged(tmp_path):
-    with Hubs(tmp_path, "beat = 0.3") as hubs:
+    with WiredHubs(tmp_path) as hubs:
         hubs.begin("west")
-        hubs.kill("north", "east")
+        hubs.cut("west")
+        eventually(lambda: not hubs.status("west")["leader"])
         receipts = len(hubs.events("oslo", "receipt"))
         eventually(lambda: len(hubs.events("oslo", "receipt")) > receipts + 3)
         hubs.kill("west", "oslo")
         hubs.serve("west")
         eventually(lambda: hubs.status("west").get("recovered"))
-        assert "west didn't come to rest" in refusal(
-            "drain", hubs.folder, "--region=west", "--wait-s=2"
-        )
-        hubs.serve_all("north", "east")
+        said = refusal("drain", hubs.folder, "--region=west", "--wait-s=2", "--timeout-s=60")
+        assert "west didn't come to rest. The drain lasts" in said
+        hubs.cut(None)
         output("drain", hubs.folder, "--region=west")
         last = hubs.events("oslo", "receipt")[-1]["delta"]
         [found] = objects("ledger", hubs.folder, "--region=west", "--delta", last)
@@ -194,6 +195,19 @@ def set_budgets(hubs, mbit_s):
     hubs.give(*hubs.regions)
     for region in hubs.regions:
         eventually(lambda region=region: hubs.status(region).get("budget_mbit_s") == mbit_s)
+
+
+def test_a_drain_fails_while_a_hub_out_of_its_reach_has_work(tmp_path):
+    with Hubs(tmp_path, "beat = 1\nwan_bits = 32") as hubs:
+        hubs.serve_all()
+        hubs.site("oslo", "west", values=4_000_000)
+        hubs.advance("north", 2)
+        set_budgets(hubs, 0.5)  # West's next delta takes minutes.
+        receipts = len(hubs.events("oslo", "receipt"))
+        eventually(lambda: len(hubs.events("oslo", "receipt")) > receipts + 1)
+        hubs.edit(f'0.1:{hubs.site_port("west")}"', f'0.2:{hubs.site_port("west")}"')
+        cause = "west didn't answer, and isn't known to be at rest, yet takes part in the run"
+        eventually(lambda: cause in refusal("drain", hubs.folder, "--wait-s=3"))
 
 
 @contextlib.contextmanager

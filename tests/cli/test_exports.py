@@ -16,6 +16,7 @@ import pytest
 from command import BIN, call, eventually, output, refusal
 from headwater_lab.running.ports import reserve_ports
 from hubs import Hubs
+from known_bug import known_bug
 from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
@@ -218,7 +219,12 @@ def test_an_export_that_names_a_far_region_keeps_to_its_budget(tmp_path):
         hubs.logs("east", "has a budget of 0.5 ")
         began = time.monotonic()
         output("export", hubs.home("north"), tmp_path / "out", "--region=east")
-        assert time.monotonic() - began > 0.9 * 20_000 * 32 / (0.5e6 / 4)
+        paced_s = 0.9 * 20_000 * 32 / (0.5e6 / 4)
+        assert time.monotonic() - began > paced_s
+        began = time.monotonic()
+        output("export", hubs.folder, tmp_path / "out", "--region=east")
+        with known_bug("nothing says where the holder of the operator's folder is"):
+            assert time.monotonic() - began > paced_s
 
 
 @pytest.mark.parametrize(

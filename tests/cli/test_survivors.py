@@ -63,3 +63,18 @@ def test_a_rebooted_spare_gives_a_backup_of_its_copy(hubs):
     done = call("backup", hubs.folder, hubs.root / "backups", *words)
     with known_bug("a spare starts only from a copy that it has seen level with its holder"):
         assert done.returncode == 0, done.stderr
+
+
+def test_a_rebooted_spare_gives_a_backup_once_the_operator_has_made_its_copy_a_store(tmp_path):
+    with Hubs(tmp_path, "beat = 0.3\ntakeover_s = 2\ncheckpoint_every = 10000", spares=1) as hubs:
+        shown = train(hubs, "north")
+        cut_power(hubs)
+        hubs.serve("north", 1)
+        hubs.logs("north@1", "recovery needs to hear")
+        hubs.kill("north@1")
+        data = hubs.home("north") / "data/north@1"
+        (data / "stripe-0").rename(data / "empty-0")
+        (data / "copy-0").rename(data / "stripe-0")
+        hubs.serve("north", 1)
+        words = "--region=north", "--allow-old", "--timeout-s=60"
+        assert int(output("backup", hubs.folder, tmp_path / "backups", *words).split()[2]) >= shown

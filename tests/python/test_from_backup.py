@@ -8,6 +8,7 @@ from backups import ShapedRun, back_up
 from command import BIN, objects, output
 from headwater import Data, Reader, RefusedError
 from hubs import SharingHubs
+from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun, step_until
 from readers import credential_of
 from tally import Tally
@@ -63,7 +64,7 @@ def test_a_run_from_a_backup_refuses_the_checkpoint_of_an_unrelated_run(tmp_path
         checkpoints["second"] = tally.site.state_dict()
         back_up(second.folder, tmp_path / "second-backups")
     # Those of a sibling and of a grandparent are taken, and so is one that names no lineage.
-    old = {key: checkpoints["unrelated"][key] for key in ("version", "digest")}
+    old = {key: checkpoints["first"][key] for key in ("version", "digest")}
     for source, states in (
         ("first", [checkpoints["second"]]),
         ("second", [checkpoints["first"], old]),
@@ -72,6 +73,13 @@ def test_a_run_from_a_backup_refuses_the_checkpoint_of_an_unrelated_run(tmp_path
         with ShapedRun(tmp_path / f"after-{source}", LocalRun.QUICK, *options) as run:
             for at, state in enumerate(states):
                 Tally(run, 4000, name=f"site-{at}", state=state)
+    options = ("--from-backup", tmp_path / "first-backups")
+    with (
+        ShapedRun(tmp_path / "last", LocalRun.QUICK, *options) as run,
+        known_bug("a state of an earlier release has no lineage", raises=pytest.fail.Exception),
+        pytest.raises(RefusedError, match="another run"),
+    ):
+        Tally(run, 4000, name="oslo", state={key: checkpoints["unrelated"][key] for key in old})
 
 
 def test_readers_of_the_old_run_dont_take_the_new_one_for_it(tmp_path):
