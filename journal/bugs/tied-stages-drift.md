@@ -10,6 +10,11 @@
 
 That missed copies in modules of one kind, which look like two stages with one seed. The site now watches such pairs, and raises if they stay equal while they move.
 Mere movement doesn't do: weight decay keeps any two equal while they have no gradient. So some value must have grown. That costs a gather in each step while a pair is equal. A limit of 256 steps missed a pair that was unfrozen later, and is gone.
-A tied pair that has no gradient until a merge's noise has parted it is still missed.
+
+**A merge parted the pair.** The test of a pair that is unfrozen late failed on a crowded machine, with lossless codecs. Two ranks may merge different rounds, so the copies differed by up to one step's decay, in 5 of 8 runs.
+The site now watches a pair for as long as its decay explains its distance, and raises once both have moved alike to within 1%. A wider margin could stop two stages with one seed, whose first gradients may be much the same.
+
+**What is left.** A pair that noise has parted by over 1% of its first steps is still missed: `test_an_undeclared_tie_is_noticed_though_much_noise_has_parted_it` is expected to fail.
+Equal gradients would show the tie, but a stack may keep none that we could read between steps.
 
 **Tests.** `test_ranges_of_padded_tied_and_fused_tensors_give_the_whole_model` and `undeclared.py`.

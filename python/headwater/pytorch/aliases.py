@@ -1,5 +1,8 @@
 """The names that a site's tied tensors have in the whole model."""
 
+from collections.abc import Iterator
+from typing import Any
+
 import numpy as np
 
 from headwater.batches import digest_of
@@ -8,6 +11,8 @@ from headwater.pytorch.ranks import Ranks
 from headwater.pytorch.samples import Values, as_values, spread_over
 from headwater.pytorch.tensors import ModelTensor
 
+WATCHED_VALUES = 32
+TIED_WITHIN = 0.01  # Of their move. Two stages with one seed may get much the same gradient.
 FEWEST_DISTINCT = 16  # Of sampled values. Zeros, ones and the like are equal with no tie.
 
 
@@ -39,48 +44,64 @@ def check_ties(ranks: Ranks, parameters: list[ModelTensor]) -> None:
         (_digest(sample), each.run_name, type(each.owner).__name__, each.name)
         for each, sample in _undeclared(parameters).items()
     ]
-    firsts: dict[int, tuple[str, str]] = {}
-    for theirs in ranks.gather(own):
-        names = {run_name for _, run_name, _, _ in theirs}
-        for digest, run_name, kind, name in theirs:
-            first, first_kind = firsts.setdefault(digest, (run_name, kind))
-            if first not in names and kind != first_kind:
-                raise HeadwaterError(_complaint(name, first))
+    for _, (_, first, first_kind, _), (*_, kind, name) in _pairs(ranks.gather(own)):
+        if kind != first_kind:
+            raise HeadwaterError(_complaint(name, first))
 
 
 class EqualMatrices:
-    """Those of two stages at joining. Only a tied pair gets one gradient, and stays equal."""
+    """Those of two stages at joining. Only a tied pair gets one gradient, and moves alike.
+
+    Merges may part a pair a little before its first gradient, so it needn't stay equal.
+    """
 
     def __init__(self, ranks: Ranks, parameters: list[ModelTensor]) -> None:
         self._ranks = ranks
-        self._first = self._now = _undeclared(parameters) if ranks.count > 1 else {}
-        self._has_equal = True
-        self.check()
+        samples = _undeclared(parameters) if ranks.count > 1 else {}
+        self._kinds = {each: _digest(sample) for each, sample in samples.items()}
+        own = [(kind, each.run_name) for each, kind in self._kinds.items()]
+        paired = {kind for kind, *_ in _pairs(ranks.gather(own))}
+        self._first = {x: _few(samples[x]) for x, kind in self._kinds.items() if kind in paired}
+        self._now, self._has_equal = self._first, bool(paired)
 
     def look(self) -> None:
         """Between steps, when each rank has the whole of its parameters."""
-        self._now = {each: _sample_of(each) for each in self._now}
+        self._now = {each: _few(_sample_of(each)) for each in self._now}
 
     def check(self) -> None:
         """All ranks must call it."""
         if not self._has_equal:
             return
-        # Weight decay alone keeps any two equal, but makes no value grow.
         own = [
-            (_digest(now), each.run_name, each.name, (abs(now) > abs(self._first[each])).any())
-            for each, now in self._now.items()
+            (self._kinds[x], x.run_name, x.name, self._first[x], y) for x, y in self._now.items()
         ]
-        firsts: dict[int, str] = {}
-        equal = set()
-        for theirs in self._ranks.gather(own):
-            names = {run_name for _, run_name, _, _ in theirs}
-            for digest, run_name, name, has_grown in theirs:
-                if (first := firsts.setdefault(digest, run_name)) not in names:
-                    if has_grown:
-                        raise HeadwaterError(f"{_complaint(name, first)}. A tie needs a new run")
-                    equal.add(digest)
-        self._now = {each: now for each, now in self._now.items() if _digest(now) in equal}
-        self._has_equal = bool(equal)
+        near = set()
+        for kind, (_, other, *_, theirs), (*_, name, first, now) in _pairs(self._ranks.gather(own)):
+            apart, moved = np.linalg.norm(now - theirs), np.linalg.norm(now - first)
+            # Weight decay alone moves any two alike, but makes no value grow.
+            if (abs(now) > abs(first)).any() and apart < TIED_WITHIN * moved:
+                raise HeadwaterError(f"{_complaint(name, other)}. A tie needs a new run")
+            # A merge's noise is no larger than the decay that it carries.
+            if apart * np.linalg.norm(first) <= 2 * abs(np.dot(now - first, first)):
+                near.add(kind)
+        self._now = {each: now for each, now in self._now.items() if self._kinds[each] in near}
+        self._has_equal = bool(near)
+
+
+def _pairs(of_ranks: list[list[Any]]) -> Iterator[tuple[int, Any, Any]]:
+    """Entries begin with a kind and a name.
+
+    Pairs each with another stage's first of its kind."""
+    firsts: dict[int, Any] = {}
+    for theirs in of_ranks:
+        names = {name for _, name, *_ in theirs}
+        for entry in theirs:
+            if (first := firsts.setdefault(entry[0], entry))[1] not in names:
+                yield entry[0], first, entry
+
+
+def _few(sample: Values) -> Values:
+    return sample[:: max(1, len(sample) // WATCHED_VALUES)].copy()
 
 
 def _sample_of(tensor: ModelTensor) -> Values:

@@ -58,11 +58,34 @@ def equal_matrices_train_apart_unless_they_are_tied(is_tied, seed):
         dist.barrier()
 
 
+def is_parted_tie_noticed(noise):
+    """The edit stands for merges, which decay the pair and part it before its first gradient."""
+    torch.manual_seed(0)
+    layer, noises = nn.Linear(16, 16, bias=False), noise * torch.randn(2, 16, 16)
+    stage = nn.ModuleDict({f"stage{dist.get_rank()}": layer})
+    optimizer = torch.optim.SGD([layer.weight], 0.01)
+    with ExitStack() as stack:
+        site = headwater.join([stage], optimizer, name="parted", **Hub(stack).options)
+        stack.callback(dist.barrier)
+        stack.callback(site.close)
+        with site.editing():
+            layer.weight.data *= 1 - 3 * noise + noises[dist.get_rank()]
+        try:
+            for _ in range(8):
+                layer.weight.grad = torch.randn(16, 16)
+                optimizer.step()
+        except headwater.HeadwaterError as error:
+            return "is a copy" in str(error)
+    return False
+
+
 if __name__ == "__main__":
     dist.init_process_group("gloo")
     experts_of_one_name_are_no_copies()
     for case in product([True, False], range(4)):
         equal_matrices_train_apart_unless_they_are_tied(*case)
     equal_matrices_train_apart_unless_they_are_tied(True, 4)
+    assert is_parted_tie_noticed(1e-4)
+    print("much noise:", is_parted_tie_noticed(0.1))
     print("passed")
     dist.destroy_process_group()
