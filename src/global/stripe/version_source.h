@@ -46,11 +46,10 @@ class VersionSource {
   // Gives one or more shards, from `first` on. Fails with kNotFound if the version is gone.
   void Read(const std::shared_ptr<const Recipe>& recipe, std::uint32_t first, Vectors vectors,
             Done done);
-  // Adds the names of the payloads that the open recipes need. Call it before any is dropped.
   // Makes these shards from the disk. Requires a base.
   void Replay(const std::shared_ptr<const Recipe>& recipe, const std::vector<std::uint32_t>& shards,
               Vectors vectors, Done done);
-  // Adds the names of the payloads that the open recipes need.
+  // Adds the names of the payloads that the open recipes need. Call it before any is dropped.
   void ListInUse(std::vector<Digest>& names);
 
   // Keeps what the stripe's last process held for a while, so that its readers can hold it again.
