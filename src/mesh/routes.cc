@@ -53,10 +53,10 @@ std::vector<Detour> Routes::Onward(RegionId peer, RegionId target) const {
   return routes;
 }
 
-std::vector<Relays> Routes::ByLength(RegionId target, RegionId origin) const {
+std::vector<Relays> Routes::ByLength(RegionId target, RegionId origin, bool only_steady) const {
   std::map<std::uint32_t, std::map<RegionId, double>> widths;
   for (RegionId peer = 0; peer < neighbours_.size(); ++peer) {
-    if (peer == origin) continue;
+    if (peer == origin || (only_steady && !neighbours_[peer].steady)) continue;
     for (const Detour& route : Onward(peer, target)) widths[route.relays][peer] = route.width;
   }
   std::vector<Relays> all;
@@ -71,12 +71,17 @@ std::vector<Relays> Routes::ByLength(RegionId target, RegionId origin) const {
   return all;
 }
 
-// A route that leads back here is no wider than its own last part, so it is never taken.
+// A route that leads back here is no wider than its own last part, so it is never taken. A hub that
+// has just come may be in a crash loop, and what it takes would be lost. No route by way of it is
+// on offer yet, so one that avoids it can't lead back to it.
 Relays Routes::RelaysTo(RegionId target, RegionId origin, std::uint32_t limit) const {
   Relays best;
-  for (Relays& relays : ByLength(target, origin)) {
-    if (relays.onward < limit && (best.neighbours.empty() || relays.width > kFarWider * best.width))
-      best = std::move(relays);
+  for (const bool only_steady : {true, false}) {
+    for (Relays& relays : ByLength(target, origin, only_steady)) {
+      const bool is_better = best.neighbours.empty() || relays.width > kFarWider * best.width;
+      if (relays.onward < limit && is_better) best = std::move(relays);
+    }
+    if (!best.neighbours.empty()) break;
   }
   return best;
 }
@@ -84,11 +89,15 @@ Relays Routes::RelaysTo(RegionId target, RegionId origin, std::uint32_t limit) c
 // Each length has its own clock, so a route that comes and goes takes no other off the offer.
 std::multimap<RegionId, Detour> Routes::SteadyDetours(Instant now) {
   std::multimap<RegionId, Detour> steady;
+  for (Neighbour& neighbour : neighbours_) {
+    if (neighbour.round_trip && !neighbour.since) neighbour.since = now;
+    neighbour.steady = neighbour.since && now - *neighbour.since >= kSteadyFor;
+  }
   const auto before = std::exchange(since_, {});
   for (const RegionId target : Cuts()) {
     std::optional<double> offered_width;
     // As for any other hub's item, since the target is no relay anyway.
-    for (const Relays& relays : ByLength(target, /*origin=*/target)) {
+    for (const Relays& relays : ByLength(target, /*origin=*/target, /*only_steady=*/false)) {
       const std::uint32_t count = relays.onward + 1;
       if (count + 2 >= neighbours_.size()) break;
       const auto known = before.find({target, count});

@@ -47,7 +47,11 @@ class Routes {
 
   // Empty when this hub's session to `peer` is down.
   void SetDirect(RegionId peer, std::optional<Duration> round_trip) {
-    neighbours_[peer].round_trip = round_trip;
+    Neighbour& neighbour = neighbours_[peer];
+    neighbour.round_trip = round_trip;
+    if (round_trip) return;
+    neighbour.since.reset();
+    neighbour.steady = false;
   }
   void SetReach(RegionId peer, Reach reach) { neighbours_[peer].reach = std::move(reach); }
   // What the link of `peer` takes in, as it last said.
@@ -80,6 +84,8 @@ class Routes {
     Reach reach;
     double bytes_per_s = 0;
     bool shunned = false;
+    std::optional<Instant> since;  // Of the session.
+    bool steady = false;
   };
 
   [[nodiscard]] bool IsLossyRelay(RegionId peer, RegionId target) const;
@@ -87,7 +93,8 @@ class Routes {
   [[nodiscard]] std::vector<Detour> Onward(RegionId peer, RegionId target) const;
   // Shortest first. A step needs every parcel, so routes far thinner than the widest of their
   // length are left out.
-  [[nodiscard]] std::vector<Relays> ByLength(RegionId target, RegionId origin) const;
+  [[nodiscard]] std::vector<Relays> ByLength(RegionId target, RegionId origin,
+                                             bool only_steady) const;
 
   RegionId self_;
   std::vector<Neighbour> neighbours_;

@@ -358,6 +358,10 @@ TEST(Routes, ADetourStaysOnOfferWhenAShorterOneAppears) {
   routes.SetDirect(5, 100ms);
   routes.SetReach(5, {{}, 6, {}});
   EXPECT_TRUE(routes.SteadyDetours(Instant() + 4s).contains(3));
+  EXPECT_THAT(routes.RelaysTo(3, 0).neighbours, ElementsAre(1));
+  EXPECT_THAT(routes.RelaysTo(4, 0).neighbours, ElementsAre(5)) << "there is no other route";
+  routes.SteadyDetours(Instant() + 7s);
+  EXPECT_THAT(routes.RelaysTo(3, 0).neighbours, ElementsAre(5));
 }
 
 TEST(Routes, ALossyPathIsGivenUpOnlyForASoundRelay) {

@@ -31,6 +31,13 @@ TEST(Pace, EqualLinksAreBusyThroughout) {
   EXPECT_GT(1.6 * run.StepsS(kSettledS, 45) / (45 - kSettledS), 0.85);
 }
 
+TEST(Pace, OnThinLinksTheSecondVersionTakesNoLongerThanTheFirst) {
+  PacedRun run(5);
+  for (RegionId region = 0; region < 5; ++region) run.SetLink(region, 0.1);
+  run.RunUntil(100);
+  EXPECT_GE(run.ledger().version(), 2);
+}
+
 TEST(Pace, HalfALinkSlowsTheOthersLittleAndKeepsItsWork) {
   PacedRun run(5);
   run.RunUntil(kSettledS);

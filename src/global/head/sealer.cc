@@ -71,12 +71,20 @@ bool Sealer::ForeseesOutage() const {
   return version > 0 && adopter_.adopted() && long_work_.OpenIsAnOutage(version - 1);
 }
 
+// The first delta has a single round. So on thin links the second seems long beside it, though it
+// has waited only for one version, and fine bits would stop the run for several more.
+bool Sealer::OnlyAwaitedTheFirstVersion() const {
+  const RegionView region = region_.view();
+  return situation_.agenda.next_version() <= 2 &&
+         LengthOf(region.open_steps, situation_.agenda.period_s() / region.open_step_s) == 0;
+}
+
 Sealing Sealer::Begin(Instant held_since) {
   const proto::Agenda& agenda = situation_.agenda;
   const bool is_last = region_.view().at_rest && !agenda.left_behind();
   double bits = is_last ? BitsOfLast(agenda.bits()) : agenda.bits();
   // The noise of an outage's work would be as large as many versions.
-  if (ForeseesOutage()) bits = std::max(bits, kOutageBits);
+  if (ForeseesOutage() && !OnlyAwaitedTheFirstVersion()) bits = std::max(bits, kOutageBits);
   proto::Task::Seal order;
   order.set_bits(bits);
   order.set_half_feedback(agenda.half_feedback());

@@ -40,6 +40,8 @@ class Sealer {
   void Finish(const Sealing& sealing, const proto::TaskResult& result, proto::DeltaHeader& header);
 
  private:
+  [[nodiscard]] bool OnlyAwaitedTheFirstVersion() const;
+
   const HeadContext& context_;
   const Situation& situation_;
   RegionalTier& region_;

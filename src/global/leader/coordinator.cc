@@ -321,8 +321,9 @@ void Coordinator::Cut(const std::vector<RegionId>& regions, Instant now) {
   Weigh(deltas, cut, now);
   HW_CHECK(cuts_.size() < kMostOpenCuts && cut.shares_size() == cut.deltas_size());
   // Work from before the last outage's end gets the usual bits, or on a thin link each fine version
-  // would cause the next.
-  const bool is_fine = cut.rule().outage() > 0 && !LastOutage().EndedAfter(deltas.front().base());
+  // would cause the next. So does work that only waited for the first version, as its bits tell.
+  const bool is_fine = cut.rule().outage() > 0 && !LastOutage().EndedAfter(deltas.front().base()) &&
+                       (cut.version() > 2 || deltas.front().bits() >= kOutageBits);
   cut.set_bits(std::max(terms.step_bits, is_fine ? kOutageBits : 0));
   if (cut.rule().closing()) ListRests(cut);
   cut.set_half_feedback(terms.half_feedback);
