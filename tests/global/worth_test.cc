@@ -4,6 +4,8 @@
 
 #include <vector>
 
+#include "main/known_bug.h"
+
 namespace headwater {
 namespace {
 
@@ -44,6 +46,15 @@ TEST(Worth, ALinkThatWouldCostMoreThanItsRegionGivesIsLeftBehindForNothing) {
     EXPECT_EQ(Concede(kUsual, hubs, 3).step_bits, kUsual.bits);
     EXPECT_LT(Concede(kUsual, hubs, 3).period_s, kUsual.period_s);
   }
+}
+
+TEST(Worth, KnownBugRoomToCatchUpCostsNoMoreThanItsRegionGives) {
+  constexpr UsualPace kLossless{
+      .period_s = 0.75, .step_s = 0.8, .bits = 32, .bits_are_fixed = true};
+  const std::vector<Follower> hubs{{0.6, 1, true}, {0.6, 1, true}, {4.8, 1, false, 2.3 * 4.8}};
+  const Concession concession = Concede(kLossless, hubs, 2);
+  ASSERT_EQ(concession.longest_step_s, 4.8);
+  KnownBug([&] { EXPECT_LT(concession.period_s, kLossless.period_s + WorthS(kLossless, 1, 2)); });
 }
 
 TEST(Worth, QuickVersionsWaitALittleForTheSketchesOfAHubThatIsLeftBehind) {

@@ -57,7 +57,8 @@ class TrafficTest : public ::testing::Test {
     [[nodiscard]] bool HasRoom(RegionId /*peer*/, Path /*path*/) const override { return true; }
     void Carry(RegionId peer, Path path, wire::Frame frame, Blob /*owner*/,
                ByteView body) override {
-      out.Add(test.now_, StreamBytes(frame, body.size()));
+      out.Add(test.now_, StreamBytes(frame, body.size()) + header_bytes);
+      unpolled_header_bytes += header_bytes;
       other_bytes += StreamBytes(frame, body.size()) - body.size();
       if (peer == lossy_peer && path != Path::kReply)
         lossy_bytes += StreamBytes(frame, body.size());
@@ -81,6 +82,8 @@ class TrafficTest : public ::testing::Test {
     std::uint32_t messages = 0;
     std::map<RegionId, Instant> gave_up_at;
     bool paused = false;
+    std::uint64_t header_bytes = 0;  // Of each frame. The kernel reports them at the next poll.
+    std::uint64_t unpolled_header_bytes = 0;
     std::optional<RegionId> lossy_peer;  // The kernel reports that a quarter is sent again.
     std::uint64_t lossy_bytes = 0;       // Since the last poll.
   };
@@ -157,6 +160,7 @@ class TrafficTest : public ::testing::Test {
   void Tick(Hub& hub) const {
     if (now_.time_since_epoch() % Traffic::kPollGap == 0s) {
       std::vector<Traffic::PeerUse> uses(regions_);
+      uses[0].outbound.header_bytes_out = std::exchange(hub.unpolled_header_bytes, 0);
       if (hub.lossy_peer) {
         WireUse& use = uses[*hub.lossy_peer].outbound;
         use.retransmitted_bytes = hub.lossy_bytes / 3;
@@ -245,6 +249,25 @@ TEST_F(LargeTrafficTest, FramingAndControlStaySmall) {
   RecordProperty("other_share", std::to_string(other_share));
   EXPECT_GT(payload_share, 0.85);
   EXPECT_LT(other_share, 0.03);
+}
+
+TEST_F(LargeTrafficTest, BurstsOfTinyMessagesFitAThinLinkWithTheirHeaders) {
+  constexpr double kShare = 0.12;
+  Hub& leader = hubs_[0];
+  leader.traffic.SetShare(kShare);
+  leader.header_bytes = kIpv4HeaderBytes;
+  Run(6s);
+  leader.out = {};
+  const Blob body = MakeBlob(Bytes(10, std::byte{1}));
+  for (int burst = 0; burst < 25; ++burst) {
+    for (int message = 0; message < 14 + burst % 3; ++message) {
+      for (RegionId to = 1; to < regions_; ++to)
+        leader.traffic.Add({0, to, wire::SMALL_MESSAGE, 0, {}, "", body});
+    }
+    Run(480ms);
+  }
+  EXPECT_GT(leader.out.share(), 0.95 * kShare);
+  EXPECT_LT(leader.out.share(), kShare);
 }
 
 // Region 0 has a thin and full link, and all others send it messages at once.
