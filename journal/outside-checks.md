@@ -430,7 +430,7 @@ everything came in that time.
 - **P1** counted one holder. The promise counts a rolled-back disk against r until its hub votes again, and the
   check now does too. The version survived.
 - **P7** passed the audit's own limit of 20 s, with the holder's link full. The limit stays. All four ask for the
-  same shards in the same order, so they can't help each other; that is not fixed.
+  same shards in the same order, so they can't help each other; that was fixed in 2f04c18f.
 
 ### That the audit can fail
 

@@ -14,3 +14,6 @@ Only closing the session would have been simpler. But then all peers of a hub wi
 **Limits.** The path is tried again each minute, which costs a few slow seconds. A path that is slow without losing packets, or that loses under 12%, stays in use. No lab scenario can make one path lossy, so the gain for a whole run is not measured.
 
 **Tests.** `MeshTest.APathThatLosesAQuarterOfItsPacketsGivesWayToARelay`, which passed five of five runs, and `Routes.ALossyPathIsGivenUpOnlyForASoundRelay`.
+
+**Why a slow path is not judged by its rate.** On paper, neither measure tells it from sound cases. Against the budget, every path is slow once a generous budget passes what TCP or the CPU gives.
+Against other paths, a far one is slow beside a near one. Either mistake would close sound sessions each minute. It needs a trial of the relay beside the path, which has not been tried.

@@ -21,8 +21,8 @@ With all three, two runs peaked at 99.6% and 99.5%, and kept every promise. The 
 | A small message left whole once any credit was there, so each peer could overdraw by 4 KiB. Many sites make such messages | 113.6% in virtual time. The first test's messages had only 300 bytes | A message is packed first, and waits until both budgets have room for all but 250 of its bytes. Nothing passes it |
 | Packets' headers were counted at the next poll, and a leader tells 31 hubs several things in that time | A leader sent 100.3% in the lab, with 32 regions on 0.93 Mbit/s and two cuts of six | Each frame pays for one header at once, and the poll corrects that |
 
-The same scenario then peaked at 99.2%, in one run. The second cause is inferred, and no test needs its fix. The run with 1,000 sites was not repeated.
+The same scenario then peaked at 99.2%, in one run. Without the second fix, its test sends 100.3% too. The run with 1,000 sites was not repeated.
 
 **A wrong guess.** We suspected the swaps of revocations, which no budget counts at the hub that asks. A swap takes 1,250 bytes each way, or 0.2% of those 5 s, and the hub that answers counts it as a handshake.
 
-**Tests.** `CrowdedLinkTest.*`, `TrafficTest.ALongMessageCrossesTheThinnestLink`, and `CutPolicyTest.VersionsLeaveTheLeaderTimeToTellOfThem`.
+**Tests.** `CrowdedLinkTest.*`, `LargeTrafficTest.BurstsOfTinyMessagesFitAThinLinkWithTheirHeaders`, `TrafficTest.ALongMessageCrossesTheThinnestLink`, and `CutPolicyTest.VersionsLeaveTheLeaderTimeToTellOfThem`.

@@ -34,6 +34,7 @@ The table has the longest gap between versions in virtual time, over four seeds.
 | Both, and half the bits for each cut that is made again | 15 to 22 s | 17 to 23 s | 15 to 23 s |
 
 The first column is the stall of 58 s that had no outage. Fewer bits again gained nothing.
+On real hubs and crowded cores, the finder's script passed twice: 5 and 6 versions came in 81 s, with gaps of 32 and 24 s. Its control made 15 to 18 on the finder's cores.
 
 **What stays.** A cut needs all of its owners, so a version that takes longer than the time between faults can't be made. The outage's own version is such a one, and its deltas are lost as their hubs restart. Their sites are told.
 

@@ -66,4 +66,6 @@ In a13c20fc itself the seed is another run, in which all hubs stop in 35.7 s, so
   A move now cancels that shard's piece, and a former owner's request is ignored (`ScatterTest.*`).
 - The hub spent over 30 s on four shards of a checkpoint that other hubs asked for. That is mostly the simulator's doing: its links give catching up a fifth of the parcels, whole, where the mesh gives it 15% of the bytes. The simulator is unchanged in that.
 
-After that change, one of 660 uneven seeds (3084) still took over 60 s to stop. It was not traced.
+After that change, one of 660 uneven seeds (3084) still took over 60 s to stop. It is [the majority that needs a thin voter](majority-needs-a-thin-replica.md), traced at 0e3087e1.
+Three of eight voters stop at once, so the majority needs both of two voters that are about 20 versions behind. Their links take 845 bytes a second, and they lack over 50 KB each.
+Meanwhile the leader blames sound owners and makes the cut again three times, which sends those voters about 8 KB more. At 87b908f6 or just before, seeds 3001 to 4000 all passed.
