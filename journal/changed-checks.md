@@ -500,7 +500,6 @@ Of 93 such closings in `history_test` and the simulator, 85 were within 0.0005 o
 | A region that misses a short heal | The expected failure had lost the heals of 5 and 6 s | It has them again |
 | A restarted hub takes back no counts | One reset for each refused update | A second case allows none. Its `max_staleness` of 200 rules out a refusal |
 | `status` names a removed region | It asked one hub | It asks each hub, and then whichever the command picks |
-| A burst of models, under ASan | 170 rounds in 60 s, which that build's unoptimized codec could miss | There alone, each 17 rounds have 60 s. That is looser. It passed with that codec unoptimized under UBSan, and no build with ASan has run it yet. Other builds are unchanged |
 | `test_exactly_once.py` | It failed on a slow machine | It leaves out [work that only a slow machine applies](unsteady-tests.md#the-marks-of-discounted-work) |
 
 These stay as they are.
@@ -556,3 +555,14 @@ The expected failure for [a narrow count](bugs/int64-count-is-rounded.md) had be
 |---|---|
 | `test_the_sites_of_a_removed_region_are_told` | Renders through a stand-in for Kubernetes, as `helm upgrade` does, and also checks the second upgrade. It waits 120 s for the site, where the expected failure waited 10 s |
 | The pods of `tests/package/pods.py` | Listen on `[::]` as rendered, and no longer on loopback alone |
+
+## Repairs after a second reading
+
+| Test | What the reader found | Now |
+|---|---|---|
+| A spare mends its copy | Its expected failure was deleted with the fix, and no test needed the keeper to scrub | It is back, as an ordinary test |
+| A loader that the loop has left | It lost the case of a site that goes on with its own data, when that part of the fix was undone | That case is an expected failure |
+| A burst of models | Sanitized builds had ten times the time | The old limit is back, and so is the known issue |
+| The marks of tokyo's cut | Any number of its deltas could be left out | Only one unbroken run of them |
+| `status` with a cut-off voter | It asked 5 times, where it had asked 10 | 10 |
+| A batch's tries in every pass | It used up two of three tries | All three |

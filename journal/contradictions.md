@@ -15,18 +15,21 @@ The page now links to the known issue, and promises no less than before.
 | Statement | What is left |
 |---|---|
 | The closing version cancels the last noise | [Some stays](bugs/dither-noise-stays.md) |
+| No step waits for a cut to heal | A site waits at the end of the last pass, and for 15 s at a hub with no samples |
 | A replaced machine returns as a spare | [A head can take its stripe back](bugs/returning-head-drops-rounds.md) |
 | Hubs quarantine a wrong sign | [They miss some](sign-trials.md) |
 | An acknowledged version is never lost | [A wrong `vouch`](bugs/old-disk-passes-for-current.md), or too many failed disks |
 | Versions go on when machines fail every few seconds | [Not always](bugs/restarts-stop-versions.md). That sentence is in the changelog of an old release, and stays |
 | A takeover needs nothing from the WAN | It was meant of the checkpoint. A vote needs the other voters, and [a copy may be missing](bugs/spare-on-a-thin-link.md) |
 
+## One promise is narrower
+
+No version has NaN or Inf, but now only in a parameter. A buffer keeps the infinities that its loop gave it, as a mask needs, and 0.3.0 did the same.
+
 ## Slips in the words
 
 | Place | What the words now say |
 |---|---|
-| No version has NaN or Inf | In a parameter. Buffers have always kept their first infinities |
-| No step waits for a cut | The list of waits has the end of the last pass, and the wait of 15 s |
 | No other site gets these samples | Unless this site's work is lost |
 | 32 or 100 pins | They are two limits |
 | A hold lasts until `close` | Or until its reader is silent for 30 s |

@@ -36,6 +36,7 @@ A first form carried only the part of the look that was new. A drawn test then f
 | `bowl` | 0.00170 | 0.00163 | 0.00161 | **0.00164** |
 
 `window` also gained at rates of 0.05 and 0.3, and with versions of 2 and 24 steps. All those trials have versions of one length.
+An independent test of the fix had a site that paused, and each short version then took G back by up to five versions' work. The momentum now follows the usual length, as the default rule's does: `RuleChange.AShortVersion*`.
 
 **Still open.** A run that had its constants under 0.3.0 keeps the short look, since its M holds repeated work.
 

@@ -159,7 +159,7 @@ def test_a_hub_that_missed_a_change_of_voters_does_not_name_them(tmp_path):
         hubs.cut("north")
         eventually(lambda: not hubs.status("north").get("leader"))
         hubs.advance("east")
-        for _ in range(5):
+        for _ in range(10):
             said = output("status", hubs.folder)
             assert "3 of 3" not in said
         eventually(lambda: "one more replica would stop" in output("status", hubs.folder))
@@ -167,7 +167,7 @@ def test_a_hub_that_missed_a_change_of_voters_does_not_name_them(tmp_path):
         output("promote", hubs.folder, "--region=south", "--timeout-s=60")
         output("demote", hubs.folder, "--region=north", "--timeout-s=60")
         hubs.advance("east")
-        for _ in range(5):
+        for _ in range(10):
             assert "Voters: east, west, south." in output("status", hubs.folder)
         assert "votes; run" in refusal("remove-region", hubs.folder, "--region=south")
 

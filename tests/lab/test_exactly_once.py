@@ -36,12 +36,16 @@ def run(request, tmp_path_factory):
 def loud(record, deltas):
     """Without the work from tokyo's cut. A quick machine refuses that as stale. A slow one makes
     fewer versions meanwhile, and applies it with a discount that leaves its marks in the noise."""
-    return [
+    quiet = {
         delta
         for delta in deltas
-        if record.scenario.regions[delta_parts(delta)[0]].name != "tokyo"
-        or record.judgements[delta].line["discount"] > 1 / 3
-    ]
+        if record.scenario.regions[delta_parts(delta)[0]].name == "tokyo"
+        and record.judgements[delta].line["discount"] <= 1 / 3
+    }
+    places = sorted(map(delta_parts, quiet))
+    among = [each for each in deltas if places and places[0] <= delta_parts(each) <= places[-1]]
+    assert len(among) == len(quiet), "there was only one cut"
+    return [delta for delta in deltas if delta not in quiet]
 
 
 @pytest.mark.parametrize("times", [0, 2])

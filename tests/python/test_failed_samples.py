@@ -31,12 +31,12 @@ def test_a_batch_that_is_always_skipped_fails_until_the_operator_bars_it(plain_r
     assert failed_in(plain_run) == []
 
 
-def test_a_batch_gets_its_second_try_in_every_pass(plain_run):
+def test_a_batch_gets_all_its_tries_in_every_pass(plain_run):
     tally, seen = Tally(plain_run, 10), 0
     batches = tally.site.batches(Data("rows", 10, passes=3, block=10), 1)
     for batch in batches:
         seen += batch == [7]
-        batches.give_back() if batch == [7] and seen % 2 else tally.train([batch])
+        batches.give_back() if batch == [7] and seen % 3 else tally.train([batch])
     assert sorted(tally.trained) == sorted([*range(10)] * 3)
     assert failed_in(plain_run) == []
 

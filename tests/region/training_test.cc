@@ -45,17 +45,10 @@ TEST_P(Training, ABurstOfModelsDoesNotEndAConnection) {
   };
   halting.options.events.on_log = [&](bool warning, auto&&) { warnings += warning ? 1 : 0; };
   ASSERT_TRUE(quick.Join().ok() && halting.Join().ok());
-#ifdef HEADWATER_CHECKS_UNDEFINED
-  constexpr int kModelsInOneWait = 17;  // That build's block codec is unoptimized.
-#else
-  constexpr int kModelsInOneWait = 170;
-#endif
-  for (int due = kModelsInOneWait; due <= 170; due += kModelsInOneWait) {
-    EXPECT_TRUE(Eventually([&] {
-      quick.Step();
-      return models >= due;
-    }));
-  }
+  EXPECT_TRUE(Eventually([&] {
+    quick.Step();
+    return models >= 170;
+  }));
   halting.site.reset();
   EXPECT_EQ(warnings, 0);
 }

@@ -6,6 +6,7 @@
 #include <random>
 #include <vector>
 
+#include "global/leader/beat.h"
 #include "global/leader/update_rule.h"
 #include "global/stripe/global_model.h"
 #include "main/known_bug.h"
@@ -40,6 +41,7 @@ class Walk {
   void Work(std::span<const float> shares, double steps, const RunSoFar& run, float step) {
     Apply(RuleAfter({}, last_, OuterRuleFor({}, shares, steps, run)), step);
   }
+  [[nodiscard]] const proto::OuterRule& last() const { return last_; }
   [[nodiscard]] double surplus() const { return weights_[0] - applied_; }
 
   // What G has beyond the sum of the steps, once M has faded.
@@ -193,6 +195,21 @@ TEST(RuleChange, AClosingVersionHoldsEachStepUnderARateAloneWhateverItsVersionsH
       walk.Work({.outer_rate = 0.3F}, 1, version == marked ? 1 : 0, 1 + dice() % 40);
     walk.Close();
     ASSERT_GT(walk.surplus(), -1e-3) << seed;
+  }
+}
+
+TEST(RuleChange, AShortVersionUnderARateAloneTakesNothingOutOfG) {
+  const ClusterConfig config{.outer_rate = 0.1F};
+  RunSoFar run{1e6};
+  run.drift.set_version_steps(18);
+  Walk walk;
+  for (int version = 1; version <= 60; ++version) {
+    const double steps = version % 6 == 0 ? 1 : 18;
+    const auto step = static_cast<float>(steps);
+    const double before = walk.surplus();
+    walk.Apply(RuleAfter(config, walk.last(), OuterRuleFor(config, kOneRegion, steps, run)), step);
+    ASSERT_GT(walk.surplus() - before + step, 0) << version;
+    run.drift.set_version_steps(static_cast<float>(UsualSteps(run.drift, steps)));
   }
 }
 

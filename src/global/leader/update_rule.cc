@@ -194,12 +194,12 @@ proto::OuterRule OuterRuleFor(const ClusterConfig& config, std::span<const float
                               double steps, const RunSoFar& run, const OuterTuning& tuning) {
   const double all_regions = std::min(kMostRegions, EffectiveRegions(shares));
   const double age = run.steps / tuning.young_steps;
-  if (!config.whitens()) return UsersRule(config, all_regions, steps, std::min(1.0, age));
+  // What M is worth depends on the momentum, so a version of odd length would jolt the prediction.
+  const double usual_steps = std::max(1.0, UsualSteps(run.drift, steps));
+  if (!config.whitens()) return UsersRule(config, all_regions, usual_steps, std::min(1.0, age));
 
   const double regions = std::pow(all_regions, Boldness(run.drift));
   const double lead = std::min(tuning.most_lead, std::sqrt(regions));
-  // What M is worth depends on the momentum, so a version of odd length would jolt the prediction.
-  const double usual_steps = std::max(1.0, UsualSteps(run.drift, steps));
   const double full_momentum =
       MomentumFor(usual_steps, std::clamp(age, 1.0, tuning.most_age) * tuning.memory_steps);
   // The fraction of an outer step's final effect that its own version holds.
@@ -231,7 +231,7 @@ proto::OuterRule RuleAfter(const ClusterConfig& config, const proto::OuterRule& 
     } else if (SightAfter(last) == Sight::kNextStep) {
       rule = PlainRule(wanted.rate(), wanted.momentum(), Sight::kNextStep);
     } else if (!config.outer_momentum && !HasSight(last, Sight::kNextStep)) {
-      // With a rate alone, each version's length changes the look, and G makes up for that.
+      // With a rate alone, the versions' usual length changes the look, and G makes up for that.
       rule.set_carry(last.look_ahead() - rule.look_ahead());
     }
   } else if (config.whitens()) {

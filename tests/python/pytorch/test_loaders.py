@@ -267,14 +267,16 @@ def test_ranks_split_each_batch_and_end_together(run, monkeypatch, script):
     launch(Path(__file__).with_name(script), run.folder, ranks=2)
 
 
-def test_a_loader_that_the_loop_has_left_holds_no_samples(plain_run):
+@pytest.mark.parametrize("has_own_data", [False, True])
+def test_a_loader_that_the_loop_has_left_holds_no_samples(plain_run, has_own_data):
     first, second, data = Climber(plain_run), Climber(plain_run), Data("rows", 40)
     batches, trained = first.site.batches(data, 4), []
     for batch in islice(DataLoader(range(40), batch_sampler=batches, num_workers=2), 2):
         trained += batch.tolist()
         first.climb(1)
-    next(iter(first.site.batches(Data("next", 40), 4)))
-    assert not batches._supply._ahead
+    first.climb(1) if has_own_data else next(iter(first.site.batches(Data("next", 40), 4)))
+    with known_bug("ranks agree on that only at a batch") if has_own_data else nullcontext():
+        assert not batches._supply._ahead
     for batch in second.site.batches(data, 4):
         trained += batch
         second.climb(1)
