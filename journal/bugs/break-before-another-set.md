@@ -10,6 +10,7 @@
 
 **What went wrong.** The first form decided at the step, and each rank for itself. An independent test of it found three regressions.
 `zip` drops its second iterator before the last step, which then lost that set's batches. A stream that had ended passed for a dropped one. And ranks hung if only one kept the iterator, in a progress bar.
+The second form let a wait merge under a batch that it had taken back, which `test_torch_waits.py` caught. The loop may still be working on that batch, so no wait merges before the next step.
 
 **The case that looks the same.** `a = next(iter(A)); b = next(iter(B)); step()` may train both, or only look at one. Three rules were weighed:
 

@@ -88,6 +88,7 @@ class Site:
         self._inside_s = 0.0
         self._rank, self._rank_count = rank, ranks
         self._supplies: set[Supply] = set()  # Those that have batches which no step holds.
+        self._has_doubted_batches = False  # The loop may be working on some that were taken back.
         seen = settings.newest_seen
         self._record.add("start", name=self.name, pid=self._pid, newest_seen=seen and seen[0])
         self._pump.start()
@@ -384,6 +385,7 @@ class Site:
             self._report_loss(loss)
         for supply in self._supplies.copy():
             supply.on_step(has_tokens=tokens > 0)
+        self._has_doubted_batches = False
         self._ending.note_step()
         self._steps += 1
         self._tokens += tokens

@@ -152,6 +152,7 @@ class Supply:
             with supply._lock:
                 if left == Left.ALL:
                     supply._take_back(heir=supply)
+                    self.site._has_doubted_batches = True
                 elif left == Left.READ_AHEAD:
                     supply._return_undelivered()
 

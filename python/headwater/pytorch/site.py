@@ -435,7 +435,7 @@ class TorchSite(Site):
     def _after_wait(self) -> None:
         if threading.current_thread() is not self._loops_thread:
             return
-        is_in_step = any(each.is_in_step() for each in self._supplies.copy())
+        is_in_step = self._has_doubted_batches or any(x.is_in_step() for x in self._supplies.copy())
         with self._timed(), self._stopping_on_error():
             if self._ranks.most(is_in_step or self._inputs.has_open_pass or bool(self._turns)):
                 return
