@@ -53,6 +53,34 @@ TEST(Stripes, ASiteIsNotSilentWhileAnyStripeGetsItsUpdate) {
   EXPECT_TRUE(Eventually([&] { return is_silent("site"); }));
 }
 
+TEST(Stripes, AStripeThatIsLateToLookStillTellsOfTheBytesThatCame) {
+  TestHub hub(32, 4s, 2);
+  hub.Begin(0);
+  TwoConnections site(hub, "site", 1);
+  site.TakeModel();
+  ASSERT_FALSE(site.control.Offer(1).skip());
+  ScriptedSite later(hub);
+  later.Greet("later", 2);
+  proto::FromSite hello;
+  hello.mutable_hello()->set_reader(true);
+  const std::vector<Range> runs = RunsOf(*hub.layout, {hub.layout->StripeValues(1, 2)});
+  for (auto run = runs.begin(); run != runs.end() && hub.StatusOf("later").state != "removed";
+       ++run) {
+    // The stripe's only thread is held up for longer than its tick, as on crowded cores.
+    ScriptedSite reader(hub, 1);
+    const int readers = hub.readers;
+    hub.readers_block = true;
+    reader.Send(hello);
+    EXPECT_TRUE(Eventually([&] { return hub.readers > readers; }));
+    site.data->SendRun(*run, false);
+    std::this_thread::sleep_for(600ms);
+    hub.readers_block = false;
+    hub.readers_block.notify_all();
+  }
+  EXPECT_EQ(hub.StatusOf("later").reason, "it fell silent");
+  EXPECT_NE(hub.StatusOf("site").state, "removed");
+}
+
 TEST(Stripes, AnUpdateWhoseRankDiesBetweenStripesReachesNone) {
   TestHub hub(32, 1h, 2);
   hub.Begin(0);

@@ -19,6 +19,7 @@ constexpr std::size_t kMostChunkBytes = kChunkValues * (sizeof(float) + 1);
 // In units of T. A peer whose heartbeats go on while its transfer doesn't would hold credit for
 // ever.
 constexpr int kStallSilences = 6;
+constexpr Duration kKernelTick = std::chrono::milliseconds(10);  // At most.
 
 }  // namespace
 
@@ -183,11 +184,13 @@ void SiteConnection::QueueChunk(Outgoing& outgoing) {
 }
 
 void SiteConnection::OnTick() {
+  // On crowded cores, a tick may be far later than its period.
+  const Instant last_tick = std::exchange(ticked_at_, Clock::now());
+  const bool bytes_came = SinceDataArrived(descriptor_) < Clock::now() - last_tick + kKernelTick;
   // On a full link, TCP can starve the control connection while this one flows.
-  if (data_only_ && std::exchange(was_uploading_, incoming_.has_value()) &&
-      SinceDataArrived(descriptor_) < HeartbeatPeriod(silence_))
+  if (data_only_ && std::exchange(was_uploading_, incoming_.has_value()) && bytes_came)
     owner_.OnHeard(id_);
-  if (incoming_ && inside_chunk_ && SinceDataArrived(descriptor_) < 2 * HeartbeatPeriod(silence_)) {
+  if (incoming_ && inside_chunk_ && bytes_came) {
     AllowTime();
     if (incoming_->on_progress) incoming_->on_progress({});
   }

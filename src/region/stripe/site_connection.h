@@ -94,6 +94,7 @@ class SiteConnection : public FrameLoop<proto::FromSite, proto::ToSite> {
   bool welcomed_ = false;       // Heartbeats may follow.
   bool finishing_ = false;
   bool refused_ = false;
+  Instant ticked_at_ = Clock::now();
   Duration read_by_;  // When to give up on a hello, a chunk or the peer's close.
 };
 
