@@ -45,7 +45,7 @@ So between two distant stints, the agreement varies from patch to patch by more 
 | Random signs, from 20 steps on | 0.9 to 1.2 |
 | 1% corrupt, from 32 steps on | 0.7 to 1.2 |
 
-Beside the earlier conditions, noise now needs a grain under 1.2, at a site that has had over 1.5. A model with white inputs never has grain, and there the site must have just lost its course.
+Beside the earlier conditions, noise now needs a grain under 1.2, at a site that has had over 1.5. A model with white inputs never has grain. There it was enough that the site had just lost its course, [until that struck a sound site](bugs/muon-is-taken-for-noise.md).
 
 ## Both kinds of error
 

@@ -27,3 +27,13 @@ No rule that sees only sizes can get both right. In these runs of `window`, a si
 
 Going by the sites' losses was tried on them. It works with one text, but with two the harmful newcomer can look best of all, and admitting it cost 0.33. The limit stays, because
 it is reported and is undone by correcting the rate, while a model that was thrown off is not.
+
+Going by the first site's course was tried too, since steps that are far too small all point the same way. These are from one site alone, with 200 steps at a hundredth of the usual rate, and then 100 at either rate.
+
+| The model | The cosine of steps 28 apart | Its loss at the low rate, and the usual one | The same on English |
+|---|---|---|---|
+| New | 0.97 | 4.25, 2.60 | |
+| Trained | 0.18 | 1.99, 2.04 | |
+| Trained, and now on C headers | 0.91 | 4.06, 2.64 | 2.30, 2.91 |
+
+That parts the first two. But a gentle fine-tuning looks just like the mistake, and the high rate destroys what its user meant to keep.

@@ -47,6 +47,6 @@ At 30 times the two overlap, and more steps don't part them. DP-SGD with a noise
 
 **Cost.** With one such site among four, the loss is now 2.224, where its quarantine gave 2.19 to 2.21. With one random site of nine in a Llama it is 1.730, and was 1.729.
 Random signs that have become nearly even are found late, or never. Gradients that a fault replaces by even noise are no longer quarantined, since they are just what such a site sends. `status` names the site. Noise at one site of nine cost 1.3% of the loss.
-Two scripts of the independent tests use such noise for a fault, and so fail. Copies whose noise is uneven pass. Privacy noise that is added only to the rows that a batch touches is uneven, and untried.
+Two scripts of the independent tests use such noise for a fault, and so fail. Copies whose noise is uneven, and whose sound steps have grain, pass. Privacy noise that is added only to the rows that a batch touches is uneven, and untried.
 
 **Tests.** `Jury.NoNoiseThatASiteAddsForPrivacyIsRefused`, `Direction.NoiseIsEven*`, and `test_a_site_that_begins_to_add_heavy_noise_for_privacy_loses_no_work`. `Jury.KnownBugGradientsThatAreReplacedByEvenNoiseAreFound` is expected to fail.

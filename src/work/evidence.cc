@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 namespace headwater::judging {
@@ -42,11 +43,10 @@ constexpr double kMomentum = 0.92;
 constexpr double kCourseSteps = 20;
 // Less may be luck or weight decay.
 constexpr double kLeastCourse = 0.08;
-// Noise comes at once, while a course fades slowly as the model learns the site's data.
-constexpr double kSudden = 3;  // Times the recent stints.
 // As in Direction::GrainBeside.
 constexpr double kNoGrain = 1.2;
 constexpr double kClearGrain = 1.5;
+constexpr double kUsualGrainStints = 25;
 constexpr std::size_t kGrainsKept = 4;
 // As in Direction::Unevenness.
 constexpr double kUneven = 1.25;
@@ -73,13 +73,10 @@ std::optional<Reading> MeanOf(const Stints& stints, Stint::With with, bool of_sq
 
 bool Evidence::ShowsNoise(Stint stint) {
   Add(std::move(stint));
-  if (full() && Course(/*unknown=*/0) > kLeastCourse) had_course_at_ = stints_.back().own_step;
-  had_gradients_ = had_gradients_ || Grain() > kClearGrain;
+  if (!full()) return false;
+  NoteGrain();
   NoteFreeRide();
-  if (!IsNoise()) return false;
-  // It may be found again after any release, until it has had a course again.
-  had_course_at_ = INFINITY;
-  return true;
+  return IsNoise();
 }
 
 void Evidence::Watch(Stint stint) {
@@ -123,6 +120,7 @@ void Evidence::Reopen() {
   stints_.clear();
   losses_.clear();
   grains_.clear();
+  riding_for_ = 0;
   recovery_ = slow_recovery_ = 0;
 }
 
@@ -194,19 +192,35 @@ std::optional<double> Evidence::Grain() const {
   return std::reduce(grains_.begin(), grains_.end()) / kGrainsKept;
 }
 
+// Some optimizers, such as Muon, leave little grain after a run's first steps.
+void Evidence::NoteGrain() {
+  if (grains_.empty()) return;
+  const double grain = grains_.back();
+  const auto agrees = [this](Stint::With with) {
+    const std::optional<Reading>& newest = stints_.back().readings.at(with);
+    return newest && newest->own > kClear * newest->chance;
+  };
+  if (grain < kClearGrain && !agrees(Stint::kNeighbours) && !agrees(Stint::kOtherRegions) &&
+      Course(/*unknown=*/0) < kLeastCourse)
+    return;
+  grain_stints_ = std::min(grain_stints_ + 1, kUsualGrainStints);
+  usual_grain_ = std::lerp(usual_grain_, grain, 1 / grain_stints_);
+}
+
 // If its neighbours' work lowers a site's loss as it does their own, its true gradients agree with
 // that work. Data that the model already fits doesn't get such a free ride.
 void Evidence::NoteFreeRide() {
   const std::optional<Reading> near = Mean(Stint::kNeighbours);
   if (!near || !stints_.back().loss) return;
-  const double own = losses_.back().own;
-  const double theirs = losses_.back().others[Stint::kNeighbours].value_or(0);
-  const bool rides =
-      own < kSameLoss * theirs && theirs < kSameLoss * own &&
-      std::abs(near->own) < std::max(kNothing * near->chance, kTrace * near->peers) &&
-      had_course_at_ != stints_.back().own_step;
-  rides_from_loss_ = rides ? rides_from_loss_.value_or(own) : std::optional<double>();
-  had_gradients_ = had_gradients_ || rides_from_loss_ > kFreeRide * own;
+  const bool rides = std::abs(near->own) < std::max(kNothing * near->chance, kTrace * near->peers);
+  riding_for_ = rides ? std::max(riding_for_ + 1, stints_.size()) : 0;
+  const Losses& now = losses_.back();
+  for (const Losses& then : losses_ | std::views::reverse | std::views::take(riding_for_)) {
+    const double theirs = then.others[Stint::kNeighbours].value_or(0);
+    if (then.own >= kSameLoss * theirs || theirs >= kSameLoss * then.own) return;
+    had_free_ride_ |= then.own > kFreeRide * now.own &&
+                      theirs > kFreeRide * now.others[Stint::kNeighbours].value_or(0);
+  }
 }
 
 // Noise that a site adds, as for privacy, hides the sizes of its gradients along with their signs.
@@ -216,13 +230,11 @@ bool Evidence::IsUneven() const {
                      [](const Stint& stint) { return stint.unevenness > kUneven; });
 }
 
+// Requires full().
 bool Evidence::IsNoise() const {
-  // Data that the model already fits has no course either, and agrees with nobody. But it keeps its
-  // grain, and it loses no course when the peers' data changes.
-  if (!full() || Grain().value_or(INFINITY) > kNoGrain || !IsUneven()) return false;
-  const double now = stints_.back().own_step;
-  if (!had_gradients_ && had_course_at_ < now - kSudden * (now - stints_.front().own_step))
-    return false;
+  // Other data may have no course either, and agree with nobody. But it keeps what grain it had.
+  if (Grain().value_or(INFINITY) > kNoGrain || !IsUneven()) return false;
+  if (usual_grain_ < kClearGrain && !had_free_ride_) return false;
   double steady_due = 0;
   for (const auto with : kAll) {
     const std::optional<Reading> mean = Mean(with);

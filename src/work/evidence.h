@@ -55,6 +55,7 @@ class Evidence {
 
  private:
   void Add(Stint stint);
+  void NoteGrain();
   void NoteFreeRide();
   // Empty unless most of the stints have such a reading.
   [[nodiscard]] std::optional<Reading> Mean(Stint::With with, bool of_squares = false) const;
@@ -84,11 +85,13 @@ class Evidence {
 
   std::deque<Stint> stints_;  // The recent ones, oldest first.
   std::array<Past, Stint::kComparisons> past_{};
-  std::deque<Losses> losses_;   // Of the recent stints that have one.
-  std::deque<double> grains_;   // Of the recent stints.
-  bool had_gradients_ = false;  // Whether its data has shown that it gives more than noise.
-  std::optional<double> rides_from_loss_;
-  std::optional<double> had_course_at_;  // The site's step.
+  std::deque<Losses> losses_;  // Of the recent stints that have one.
+  std::deque<double> grains_;  // Of the recent stints.
+  // A fading mean of its grain, over the stints that can't have been noise.
+  double usual_grain_ = 0;
+  double grain_stints_ = 0;
+  std::size_t riding_for_ = 0;  // Stints.
+  bool had_free_ride_ = false;
   // How far above chance it has agreed, as a quick mean and as a slow one.
   double recovery_ = 0;
   double slow_recovery_ = 0;

@@ -12,6 +12,7 @@ SIGNAL = np.random.default_rng(0).standard_normal(VALUES, np.float32)
 UPHILL = np.random.default_rng(99).standard_normal(VALUES, np.float32)
 # Data moves some rows more than others, which noise that is added for privacy doesn't.
 ROWS = np.random.default_rng(98).choice(np.float32([0.6, 1.3]), VALUES // 32).repeat(32)
+INPUTS = np.random.default_rng(97).standard_normal(VALUES, np.float32)
 
 
 class Member:
@@ -31,6 +32,8 @@ class Member:
 
     def step(self):
         noise = self.rows * self.dice.standard_normal(VALUES, np.float32)
+        if self.sign:  # A row of a true gradient lies mostly along a few inputs.
+            noise += INPUTS * self.dice.standard_normal(VALUES // 32, np.float32).repeat(32)
         self.hardness += self.drift
         height = float(np.mean((self.weights - 1) * UPHILL)) / 1e-4
         self.site.report_loss(np.exp(min(self.hardness + self.slope * height, 60)))

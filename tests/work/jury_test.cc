@@ -35,8 +35,10 @@ class Trial {
     int rounds = 1;         // which takes so long.
     float least = 0;        // Smaller values are rounded to zero.
     std::optional<double> loss = 2;
-    double climb = 0;      // Of the loss, in each update.
-    float grain = 0;       // The size of the noise that a patch has along one direction of its own.
+    double climb = 0;  // Of the loss, in each update.
+    // The size of the noise that a patch has along one direction of its own. If this is empty,
+    // some of `noise` lies along it for as long as the site has the common signal.
+    std::optional<float> grain;
     bool is_even = false;  // Its noise is added, as for privacy, and so is as large in all rows.
   };
 
@@ -86,12 +88,15 @@ class Trial {
     Site& site = sites[number];
     if (site.loss) *site.loss += site.climb;
     const Swatch noise = Noise();
+    const bool splits = !site.grain && site.common >= 0.1F;
+    const float white = site.noise * (splits ? 0.42F : 0.7F);
+    const float grain = site.grain.value_or(splits ? 0.56F * site.noise : 0);
     for (std::size_t at = site.moves.first; at < site.moves.end(); ++at) {
       float& momentum = momenta_[number][at];
       const float row = site.is_even ? 1 : kRowSizes.at(at / kPatchValues % kRowSizes.size());
-      momentum = site.momentum * momentum + 0.7F * site.noise * row * noise[at] +
-                 site.common * common_[at] + site.own * other_[at] + site.offset +
-                 site.grain * noise[at - at % kPatchValues] * other_[kValues - 1 - at];
+      momentum = site.momentum * momentum + white * row * noise[at] + site.common * common_[at] +
+                 site.own * other_[at] + site.offset +
+                 grain * noise[at - at % kPatchValues] * other_[kValues - 1 - at];
       if (std::abs(momentum) < site.least) momentum = 0;
     }
     jury.Hear(std::to_string(number), momenta_[number], site.steps, site.steps * site.tokens,
@@ -359,6 +364,41 @@ TEST(Jury, NoNoiseThatASiteAddsForPrivacyIsRefused) {
     trial.Run(160);
     EXPECT_EQ(trial.findings, 0) << seed;
   }
+}
+
+// Muon with a low momentum leaves such updates, whether its new data is another language or one
+// that the model knows.
+TEST(Jury, ASiteThatHasLittleGrainIsNotRefusedWhenItsCourseAndAgreementEnd) {
+  for (const std::size_t count : {1, 3}) {
+    for (const int grainy_steps : {0, 40}) {
+      Trial trial(count);
+      trial.others_agree = 0.25;
+      trial.Run(grainy_steps);
+      trial.sites[0].grain = 0;
+      trial.Run(140);
+      trial.sites[0].common = 0;
+      trial.Run(100);
+      EXPECT_EQ(trial.findings, 0) << count << " " << grainy_steps;
+    }
+  }
+}
+
+TEST(Jury, NorIsItIfItLearnsItsOwnDataSlowlyAndHasItsNeighboursLoss) {
+  Trial trial(3);
+  for (Trial::Site& site : trial.sites) site = {.loss = 3, .climb = -0.006};
+  trial.sites[0].common = 0;
+  trial.Run(360);
+  EXPECT_EQ(trial.findings, 0);
+}
+
+// A sound one sends the same, as in the test before the last.
+TEST(Jury, KnownBugNoiseIsFoundAtASiteThatNeverHadGrain) {
+  Trial trial(3);
+  trial.sites[0].grain = 0;
+  trial.Run(40);
+  trial.sites[0].common = 0;
+  trial.Run(60);
+  KnownBug([&] { EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kNoise))); });
 }
 
 // A site that adds noise for privacy sends the same.
