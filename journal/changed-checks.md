@@ -451,6 +451,8 @@ Of 93 such closings in `history_test` and the simulator, 85 were within 0.0005 o
 | Check | What changed | Why it is as strict |
 |---|---|---|
 | `Jury.*`, and `test_broken_sites.py` | Every site's noise is now larger in some rows than in others, as in real gradients. No expectation, length or seed changed | Even noise is what [a sound site adds for privacy](bugs/privacy-noise-is-quarantined.md), so the tests demanded its quarantine. The sound sites are uneven too, so the new condition spares none of them. The old fault is an expected failure |
+| The same | A site's noise has grain while the site has the common signal | [A sound site under Muon](bugs/muon-is-taken-for-noise.md) sends what the old fault did. Sound sites that turn to other data lose their grain too, so they gain nothing. The old fault is an expected failure |
+| `SizeLimit.NorDoesItInTheLongWorkOfOneMemberAlone`, and its Python twin | They no longer demand a limit while no peer is back at a restarted hub | They are weaker, since [that limit struck sound sites](bugs/wrong-rate-hides-in-an-outage.md). The case is an expected failure |
 
 ## Drains in the ledger
 

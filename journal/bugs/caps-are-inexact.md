@@ -9,8 +9,11 @@
 
 A new head takes its precedents from the ledger, where the counts are the lowered ones. A cap may be removed while the hub is down, so the head can't know of it. A tally therefore names the sites that a cap has lowered.
 
+**The fix's own bug,** which an independent test found: a sound site lost all tokens of an outage. A short update that was sent again started the new head's clock, and the long one came right behind it. Short updates also wiped the saved time.
+Work may now reach back to before the clock began, and the savings go by the longest recent update.
+
 **Not built.** Clearing the precedents at `uncap`, or taking the claims for them, would let a site that still miscounts in at once.
 
 **Cost.** The name of each capped site, in each version. A site whose batch really grew over tenfold while a cap held it down makes an absurd jump at `uncap`, as it would have without the cap.
 
-**Tests.** `MeterTest.ACapHolds*`, and `MeterTest.ASoundSiteCountsInFullOnceALowCapIsRemoved` with the two after it.
+**Tests.** `MeterTest.ACapHolds*`, `MeterTest.ACapTakesNothing*`, and `MeterTest.ASoundSiteCountsInFullOnceALowCapIsRemoved` with the two after it.

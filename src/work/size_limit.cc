@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/median.h"
+#include "work/outage.h"
 
 namespace headwater {
 namespace {
@@ -97,11 +98,6 @@ void SizeLimit::CompareWithPeers(const Piece& work, const StepSize& usual) {
   record_.clear_peers_mean();
 }
 
-bool SizeLimit::StepJumps(const Piece& work, double of_peers) const {
-  return record_.step() > 0 &&
-         work.step > kTimesExpected * std::max<double>(record_.step(), of_peers);
-}
-
 SizeLimit::Room SizeLimit::RoomFor(const Piece& work, const StepSize& usual,
                                    const StepSize& usual_past) const {
   // Steps pile up while a suspect is held, and the rest of a burst must not hide among them.
@@ -113,7 +109,8 @@ SizeLimit::Room SizeLimit::RoomFor(const Piece& work, const StepSize& usual,
   const StepSize own = past();
   if (record_.passed() == 0 || own.if_agreeing == 0) return {room(usual)};
   // Nor may it hide among the many steps of an outage, unless the peers have grown as much.
-  if (StepJumps(work, usual.if_agreeing)) {
+  if (work.steps > kLongSteps && record_.step() > 0 &&
+      work.step > kTimesExpected * std::max<double>(record_.step(), usual.if_agreeing)) {
     trusted = std::min(trusted, std::pow(own.if_noise / own.if_agreeing, 2));
     return {room(usual), own.For(trusted)};
   }
@@ -164,8 +161,7 @@ double SizeLimit::Uphold(const Piece& work) {
 
 double SizeLimit::JudgeAlone(const Piece& work, double paused_peak) {
   const StepSize peak = NoiseOf(paused_peak, work.steps);
-  const bool jumps =
-      work.size > kTimesExpected * past().For(work.steps) || StepJumps(work, paused_peak);
+  const bool jumps = work.size > kTimesExpected * past().For(work.steps);
   if (jumps && paused_peak > 0 && work.size > kTimesExpected * peak.For(work.steps)) {
     if (record_.passed() == 0) SetPast(peak);
     return Uphold(work);

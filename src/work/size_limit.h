@@ -77,8 +77,6 @@ class SizeLimit {
   };
   [[nodiscard]] Room RoomFor(const Piece& work, const StepSize& usual,
                              const StepSize& usual_past) const;
-  // Whether its single steps are known to be far larger than before, and than those of its peers.
-  [[nodiscard]] bool StepJumps(const Piece& work, double of_peers) const;
   void SetPast(const StepSize& past);
 
   // Until it has passed, its past is only what it was last cut to.

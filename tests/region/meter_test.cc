@@ -283,9 +283,9 @@ TEST_F(MeterTest, ACapHoldsAtAnyPaceAndCostsASiteBelowItNothing) {
     std::mt19937 dice(seed);
     meter = Meter(Seated);
     meter.SetCaps({{"odd", 1000}, {"sound", 1000}});
-    Count("odd", {.step_tokens = 1});
+    Count("odd", {.step_tokens = 1, .seconds = 2});  // No later update claims a longer time.
     for (int round = 0; round < 8; ++round) Count("sound", {.step_tokens = 250});
-    double allowed = 1000;
+    double allowed = 2000;
     for (std::uint64_t round = 0; round < 200; ++round) {
       const Work work{.step_tokens = 100'000,
                       .seconds = dice() % 8 == 0 ? 5 : 0.01 * static_cast<double>(1 + dice() % 99),
@@ -296,6 +296,19 @@ TEST_F(MeterTest, ACapHoldsAtAnyPaceAndCostsASiteBelowItNothing) {
       const Work sound{.step_tokens = 490, .seconds = round % 4 == 3 ? 3.7 : 0.1, .step_s = 0.5};
       ASSERT_EQ(Count("sound", sound).tokens, 980) << seed << " " << round;
     }
+  }
+}
+
+// Short updates that were on their way come first, and the long one right behind them.
+TEST_F(MeterTest, ACapTakesNothingFromTheLongUpdateAfterAnOutage) {
+  for (const bool hub_restarts : {false, true}) {
+    meter.SetCaps({{"odd", 2000}});
+    Train(20);
+    if (hub_restarts) Restart();
+    meter.SetCaps({{"odd", 2000}});
+    Count("odd", {.seconds = 100, .step_s = 0.5});
+    Count("odd", {.seconds = 0.01, .step_s = 0.5});
+    EXPECT_EQ(Count("odd", {.steps = 200, .seconds = 0.01, .step_s = 0.5}).tokens, 512 * 200);
   }
 }
 

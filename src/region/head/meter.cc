@@ -19,8 +19,9 @@ constexpr double kFar = 5;
 constexpr std::size_t kPrecedents = 16;
 // Updates. Steps that compile are slow too, and stay in a site's mean for some dozens more.
 constexpr std::size_t kProbation = 64;
-// A capped site can save the time of so many updates for a burst.
+// A capped site can save the time of so many of its longest recent updates, for a burst.
 constexpr double kSavedUpdates = 16;
+constexpr double kLongestFades = 0.9;
 constexpr double kShortestSeconds = 1e-6;
 
 Precedent PrecedentOf(const SiteUpdate& update, double seconds) {
@@ -85,7 +86,7 @@ void Meter::Count(SiteUpdate& update, Instant now) {
     Cap(site, update, seconds, waited_s, cap->second);
     update.capped = claims != std::pair(update.tokens, update.steps);
   } else {
-    site.unused_s.reset();
+    site.allowance.reset();
     is_excused = site.precedents.size() >= kLeastPrecedents && HoldBack(site, update, seconds);
   }
   site.excused_for = is_excused ? site.excused_for + 1 : 0;
@@ -147,11 +148,18 @@ bool Meter::HoldBack(Site& site, SiteUpdate& update, double seconds) const {
 // Only the clock adds to a site's time, since a slow step is in the mean step time too.
 void Meter::Cap(Site& site, SiteUpdate& update, double seconds, double waited_s,
                 double tokens_s) const {
-  const double has_s = site.unused_s ? *site.unused_s + std::min(waited_s, seconds) : seconds;
+  const double passed_s = site.allowance ? std::min(waited_s, seconds) : 0;
+  auto& [known_s, unused_s, longest_s] =
+      site.allowance ? *site.allowance : site.allowance.emplace();
+  // Work may reach back to before the clock began, as when this hub has just started.
+  const double added_s = std::max(passed_s, seconds - known_s);
+  known_s += added_s;
+  unused_s += added_s;
+  longest_s = std::max(seconds, kLongestFades * longest_s);
   const std::uint64_t claimed = update.tokens;
-  update.tokens = AtMost(claimed, std::min(has_s, seconds) * tokens_s);
-  site.unused_s = std::clamp(has_s - static_cast<double>(update.tokens) / tokens_s, -seconds,
-                             kSavedUpdates * seconds);
+  update.tokens = AtMost(claimed, std::min(unused_s, seconds) * tokens_s);
+  unused_s = std::clamp(unused_s - static_cast<double>(update.tokens) / tokens_s, -seconds,
+                        kSavedUpdates * longest_s);
   if (update.tokens == claimed) return;
   const double peers_s = Peers(update.unit, &site).steps_s;
   if (peers_s > 0 && site.claimed.steps_s > kAbsurd * peers_s) LowerSteps(update, seconds, peers_s);

@@ -34,15 +34,20 @@ class Meter {
   void Describe(std::vector<SiteStatus>& sites) const;
 
  private:
+  struct Allowance {
+    double known_s = 0;    // All the time that it covers.
+    double unused_s = 0;   // That which no tokens have counted for yet.
+    double longest_s = 0;  // Of a recent update.
+  };
   struct Site {
     std::deque<Precedent> precedents;  // Of recent updates, oldest first.
     std::uint64_t session = 0;
     Instant delivered_at;
-    Throughput claimed;               // These two are of its last update.
-    std::optional<double> counted_s;  // The tokens a second, if they were lowered.
-    std::size_t distrusted_for = 0;   // Updates.
-    std::size_t excused_for = 0;      // Updates in a row.
-    std::optional<double> unused_s;   // Under a cap: the time that no tokens have counted for yet.
+    Throughput claimed;                  // These two are of its last update.
+    std::optional<double> counted_s;     // The tokens a second, if they were lowered.
+    std::size_t distrusted_for = 0;      // Updates.
+    std::size_t excused_for = 0;         // Updates in a row.
+    std::optional<Allowance> allowance;  // Under a cap.
   };
 
   // The median of those who count in `unit`. Zeros if there is none.

@@ -6,7 +6,7 @@ import headwater
 import numpy as np
 import pytest
 import torch
-from local_run import PATIENCE_S, LocalRun, step_until
+from local_run import LocalRun, step_until
 from safetensors.torch import load_file
 from torch import nn
 
@@ -99,7 +99,7 @@ def test_a_rate_that_goes_wrong_in_an_outage_is_limited_though_its_site_returns_
 
     def is_limited(rate, agree):
         with LocalRun(tmp_path / str(rate), hub=LocalRun.PREDICTABLE) as run:
-            odd, *_ = sites = [Stepper(run, uses_torch) for _ in range(3)]
+            odd, *peers = sites = [Stepper(run, uses_torch) for _ in range(3)]
             for each in sites:
                 each.agree = agree
             step_until(lambda: odd.site.version.number > 10, *(each.step for each in sites))
@@ -109,11 +109,16 @@ def test_a_rate_that_goes_wrong_in_an_outage_is_limited_though_its_site_returns_
             odd.rate, before = rate, odd.site.receipts[-1].last_update
             for _ in range(400):
                 odd.step()
+            odd.rate = 1
             run.start()
-            odd.site.leave(PATIENCE_S)
-            last = odd.site.receipts[-1]
-            assert last.first_update > before
-            return "limited" in last.reason
+            back_at = odd.site.version.number + 10
+            step_until(lambda: peers[0].site.version.number > back_at, *(x.step for x in peers))
+
+            def since():
+                return [each for each in list(odd.site.receipts) if each.first_update > before]
+
+            step_until(lambda: len(since()) > 5, *(each.step for each in sites))
+            return any("limited" in each.reason for each in since())
 
     assert not is_limited(1, agree=True)
     assert is_limited(20, agree=False)
