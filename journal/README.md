@@ -95,6 +95,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [churn](churn.md) | Versions while machines fail every few seconds |
 | [life-cycle](life-cycle.md) | Starting, stopping and replacing a stripe, as state machines under the simulator |
 | [kept-rounds](kept-rounds.md) | How a lost machine came to move only its own stripe between a site and its hub |
+| [resending](resending.md) | Why sites don't send lost work again: it counted exactly once, and still spoiled the model |
 | [shifts](shifts.md) | What a hub's other machines keep when one is lost, and a slow worker |
 | [structure-of-a-head](structure-of-a-head.md) | The parts of a hub's head, and one home for age and outages |
 | [thin-lan](thin-lan.md) | The main job on a thin network inside its regions |

@@ -49,7 +49,7 @@ We did not build a cut that keeps its slices. Every slice holds a piece of the l
 A hub that loses a machine drops its unjudged work: the sealed delta, and the open one. By calculation that is about 1.8 periods. Each region has six such faults.
 So even at the calm period of 3.1 s, a region would keep only 0.90. Each fault also wastes the part of a version that had been sent, and the measured period was 4.8 s, which gives 0.84.
 
-To do better, the work must outlive its hub. A site could keep its updates until their verdicts, and offer them again. That needs about another copy of the model at each site, and changes P2 and P9.
+To do better, the work must outlive its hub. A site could keep its updates until their verdicts, and offer them again. That needs about another copy of the model at each site, and changes P2 and P9. [A later attempt](resending.md) spoiled the model.
 
 Two ways to a long stall remain, both seen only in virtual time:
 

@@ -87,7 +87,7 @@ At 2.4 Mbit/s, a stripe's bytes need 7 s. The new machine turns sites away for i
 ## Why lost work is still not sent again
 
 A shift refuses the region's unjudged work, and so does [a head that returns to its spare](bugs/returning-head-drops-rounds.md). Sites could keep their updates until the verdicts, and offer them again after `refused_closed`.
-We read the code for that, and built nothing. These are the obstacles:
+That was [built later, and not kept](resending.md). These were the obstacles that we saw by reading:
 
 - **Memory has no bound.** A cut-off region's updates wait for the whole cut. They must be summed for each delta, and a site learns an update's delta only from its receipt, which may never come.
 - **The verdict comes late.** The site has trained on from a model without that work, and may have done the same progress again. Adding old work to a model that has moved on is [what raises the loss](bugs/far-work-is-added-elsewhere.md), so this needs a study of real losses.

@@ -57,6 +57,9 @@ Only a test of `Placement` covers this, since the case takes minutes and depends
 **What is left.** Heads that crash can't queue, and no fix is possible for them. Let the heads of a and b be gone, and their spares hear c. Either the heads are dead, or they choose versions behind a cut, as P7 demands.
 The spares and c hear the same in both cases, so going on would fork the second.
 
+A planned stop can still lead there. With two stripes and one spare, we stopped each region's head and worker together, and started only the workers again. The run stalled in three of three trials.
+The heads left without a turn, as their hubs were ending, and each warned that its disk was still needed. Each returning worker then freed its spare to take stripe 0. In the trial that started the old heads, versions came 3 s later.
+
 **Test.** `test_spares_go_on_with_no_refused_work_when_all_heads_are_asked_to_stop_at_once`, and a third of the simulator's seeds with spares, which stop any set of heads beside a change of voters.
 Also `test_spares_carry_a_drain_on_through_a_stop_and_a_crash_until_it_is_resumed` and `test_versions_go_on_when_heads_return_that_were_all_stopped_at_once`.
 `test_spares_go_on_when_the_heads_of_most_voters_stop_at_once` is expected to fail. It kills two of three heads, so only spares that held their heads' promises could pass it.

@@ -19,4 +19,5 @@ A test in `test_stopping.py` had required the exit code 0 of a hub that dropped 
 
 **Cost.** A hub with work and no majority takes a minute to stop, and not 4 s. That includes the last hubs of a run that is stopped one hub at a time without a drain.
 
-**What is left.** If no leader comes in that time, the work is still lost, and the sites are told. Keeping it would take sites that send updates again.
+**What is left.** If no leader comes in that time, the work is still lost, and the sites are told. Sites that send updates again [were tried, and spoiled the model](../resending.md).
+`test_a_stop_without_a_leader_loses_no_work_of_a_site_that_trains_on` is expected to fail.

@@ -502,6 +502,35 @@ def test_a_head_that_returns_to_its_spare_keeps_the_work_of_the_spares_rounds(ma
         assert verdicts == {"applied"}
 
 
+def test_a_stop_without_a_leader_loses_no_work_of_a_site_that_trains_on(make):
+    cluster = make(2, 0)
+    cluster.train()
+    others = [name for region in REGIONS[1:] for name in cluster.machines(region)]
+    for name in others:
+        cluster.processes[name].send_signal(signal.SIGSTOP)
+    eventually(lambda: cluster.status().get("leader", "unknown") is None)
+    receipts = len(cluster.events("oslo", "receipt"))
+    eventually(lambda: len(cluster.events("oslo", "receipt")) > receipts)
+    last = cluster.events("oslo", "receipt")[-1]["last_update"]
+    cluster.signal(1, signal.SIGTERM)
+    cluster.logs(1, "the stop waits")
+    cluster.signal(1, signal.SIGINT)  # In place of its minute's wait.
+    cluster.process(1).wait(120)
+    cluster.serve("north", 1)
+    for name in others:
+        cluster.processes[name].send_signal(signal.SIGCONT)
+
+    def verdicts():
+        fates = cluster.events("oslo", "fate")
+        return [
+            fate["verdict"] for fate in fates if fate["first_update"] <= last <= fate["last_update"]
+        ]
+
+    eventually(verdicts)
+    with known_bug("only the hub had that work"):
+        assert verdicts() == ["applied"]
+
+
 @pytest.mark.parametrize("frozen", [False, True], ids=["stopped", "frozen"])
 def test_a_hub_that_was_stopped_for_too_many_versions_confirms_no_stale_work(make, frozen):
     cluster = make(1, 0)
