@@ -37,6 +37,7 @@ A first form carried only the part of the look that was new. A drawn test then f
 
 `window` also gained at rates of 0.05 and 0.3, and with versions of 2 and 24 steps. All those trials have versions of one length.
 An independent test of the fix had a site that paused, and each short version then took G back by up to five versions' work. The momentum now follows the usual length, as the default rule's does: `RuleChange.AShortVersion*`.
+The same test found that a short last version made the closing pay M out at that version's momentum, which added 52 steps to 207. After a version with a carry, the closing is now just the prediction.
 
 **Still open.** A run that had its constants under 0.3.0 keeps the short look, since its M holds repeated work.
 

@@ -48,5 +48,5 @@ def test_a_checkpoint_from_before_the_run_keeps_its_lead():
 
 @pytest.mark.parametrize(("exact", "whole"), [(804.4, 804), (804.5, 805), (805.5, 806)])
 def test_half_a_step_is_rounded_up_as_the_commands_round_it(exact, whole):
-    progress = progress_of((exact, 0, "", 0, 0, exact, 0))
+    progress = progress_of((exact, 0, "", 0, 0, exact, 0, 0))
     assert progress.steps == progress.undone_steps == whole

@@ -198,6 +198,16 @@ TEST(RuleChange, AClosingVersionHoldsEachStepUnderARateAloneWhateverItsVersionsH
   }
 }
 
+TEST(RuleChange, AShortLastVersionUnderARateAloneAddsNoWork) {
+  const ClusterConfig config{.outer_rate = 0.3F};
+  Walk walk;
+  walk.Work(config, 30, 18, 18);
+  walk.Work(config, 1, 1, 1);
+  walk.Close();
+  EXPECT_GT(walk.surplus(), -1e-3);
+  EXPECT_LT(walk.surplus(), 18);  // The short version's own momentum moves M on for once.
+}
+
 TEST(RuleChange, AShortVersionUnderARateAloneTakesNothingOutOfG) {
   const ClusterConfig config{.outer_rate = 0.1F};
   RunSoFar run{1e6};

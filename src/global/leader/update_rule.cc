@@ -267,10 +267,11 @@ proto::OuterRule ClosingRule(const proto::OuterRule& last,
     const double least = std::min<double>(LeastCarry(last, earlier), last.look_ahead());
     rule.set_carry(static_cast<float>(std::lerp(least, double{last.look_ahead()}, kept)));
   } else if (!steps_once_more && OwesMomentum(last)) {
-    // Earlier steps may have had less gain.
+    // Earlier steps may have had less gain, unless a carry has made up for that.
     const double gain = std::min(1.0, GainOf(last));
     rule.set_rate(static_cast<float>(gain));
-    rule.set_carry(static_cast<float>(gain * last.momentum() * last.momentum()));
+    if (last.carry() == 0)
+      rule.set_carry(static_cast<float>(gain * last.momentum() * last.momentum()));
   }
   rule.set_closing(true);
   return rule;
