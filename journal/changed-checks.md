@@ -568,3 +568,8 @@ The expected failure for [a narrow count](bugs/int64-count-is-rounded.md) had be
 | The marks of tokyo's cut | Any number of its deltas could be left out | Only one unbroken run of them |
 | `status` with a cut-off voter | It asked 5 times, where it had asked 10 | 10 |
 | A batch's tries in every pass | It used up two of three tries | All three |
+
+## A preempted job that ran on
+
+`test_a_preempted_job_runs_again_and_ends_once_it_has_finished` failed once, at a load of 190. The job was queued again as it should be, but its second run didn't end, as if the first had saved nothing.
+The job's log was lost. Slurm signals every process of a step, so it may have ended the `touch` that the job's trap began. The trap now writes the file with no process of its own, and the checks are unchanged. That cause is a guess.

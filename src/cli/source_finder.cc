@@ -17,6 +17,8 @@ constexpr const char* kOrOld =
 // further versions show that the run goes on. A version may take far longer than a hub's answer.
 Result<std::optional<std::uint64_t>> AskSettled(HubChannel& hub, Duration timeout) {
   constexpr Duration kNewsOfLeaving = std::chrono::milliseconds(500);
+  // The leader takes a dead hub's sites to train on until that hub has been silent for 1.8 s.
+  constexpr Duration kNewsOfACrash = std::chrono::seconds(3);
   constexpr Duration kLongestVersion = std::chrono::minutes(10);
   const Instant began = Clock::now();
   Instant grown_at = began;
@@ -30,7 +32,8 @@ Result<std::optional<std::uint64_t>> AskSettled(HubChannel& hub, Duration timeou
     if (std::exchange(newest, answer->version()) != answer->version()) grown_at = now;
     first = first.value_or(newest);
     if (!answer->closing_is_due()) {
-      if (now >= began + kNewsOfLeaving || newest >= *first + 2) return std::optional(newest);
+      const Duration news = answer->is_unclosed() ? kNewsOfACrash : kNewsOfLeaving;
+      if (now >= began + news || newest >= *first + 2) return std::optional(newest);
     } else if (now > grown_at + std::max(timeout, kLongestVersion)) {
       return Error{ErrorCode::kUnavailable, "the run's closing version is overdue"};
     } else if (now > began + timeout && !std::exchange(told, true)) {

@@ -456,6 +456,7 @@ class RunningHead final : private HubView, public StripeHost {
             proto::Answer::Acknowledged now;
             if (const auto number = head_->agreement().ledger().version()) now.set_version(*number);
             now.set_closing_is_due(head_->closing_is_due());
+            now.set_is_unclosed(head_->unclosed());
             return std::pair(head_->agreement().Confirmed(ticket), now);
           });
       HW_TRY(tip);

@@ -1,5 +1,7 @@
 """The closing version of a run whose hub crashed before it was made."""
 
+import signal
+
 import pytest
 from command import eventually, objects, output
 from hubs import Hubs
@@ -51,3 +53,20 @@ def test_the_others_close_a_run_whose_only_working_hub_is_gone(tmp_path):
         hubs.kill("north", "oslo")
         output("export", hubs.folder, tmp_path / "exported", "--timeout-s", 100)
         assert is_closed(hubs)
+
+
+def test_an_export_waits_for_the_closing_though_the_leader_has_yet_to_miss_that_hub(tmp_path):
+    """A paused hub closes no connection, like one that has lost power."""
+    with Hubs(tmp_path, regions=["north", "south", "west"], non_voters=["west"]) as hubs:
+        hubs.serve_all()
+        hubs.site("oslo", "west")
+        hubs.advance("south")
+        hubs.processes["west"].send_signal(signal.SIGSTOP)
+        hubs.kill("oslo")
+        output("export", hubs.folder, tmp_path / "exported", "--region=south", "--timeout-s", 100)
+        with safe_open(tmp_path / "exported", "np") as model:
+            exported = int(model.metadata()["headwater.version"])
+        hubs.kill("west")
+        assert [entry["closing"] for entry in versions(hubs) if entry["version"] == exported] == [
+            True
+        ]

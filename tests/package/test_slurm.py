@@ -113,7 +113,7 @@ def test_a_preempted_hub_stops_cleanly_and_is_queued_again(slurm):
 
 
 def test_a_preempted_job_runs_again_and_ends_once_it_has_finished(slurm):
-    loop = "[ -e saved ] && exit; trap 'touch saved; exit 0' TERM; echo training; sleep 600 & wait"
+    loop = "[ -e saved ] && exit; trap ': >saved; exit 0' TERM; echo training; sleep 600 & wait"
     job = slurm.run("sh", "-c", loop)
     slurm.preempt()
     assert slurm.fate_of(job) == ("PENDING", 1)
