@@ -516,6 +516,19 @@ TEST(SizeLimit, KnownBugNorDoesItIfNoPeerIsBackYet) {
   KnownBug([&] { EXPECT_LT(limit(0, 20), 0.1); });
 }
 
+// A restarted judge takes the peers that have left to pause, and their size is that of long ago.
+TEST(SizeLimit, KnownBugAnOnlyMemberThatWarmsUpWhileItsJudgeIsDownIsNotLimited) {
+  Members all(3);
+  all.only_pause = false;
+  all.Limited(20);
+  all.rates = {1, 0, 0};
+  EXPECT_EQ(all.Limited(10)[0], 0);
+  all.ReplaceWeigher();
+  all.steps_agree = true;
+  all.rates[0] = 20;
+  KnownBug([&] { EXPECT_EQ(all.Round(800)[0], 1); });
+}
+
 // A C++ loop with `overlap`, or with a stale mirror, doesn't show its site the single steps.
 TEST(SizeLimit, KnownBugNorDoesItIfThatMemberCannotTellItsSteps) {
   Members all(3);
