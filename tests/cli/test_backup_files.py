@@ -4,7 +4,7 @@ import shutil
 
 import numpy as np
 import pytest
-from backups import STORED, Saved, ShapedRun, back_up, digest_of_export
+from backups import BACKUP_5_DIGEST, STORED, Saved, ShapedRun, back_up, digest_of_export
 from command import call, objects, output, refusal
 from headwater import ArraySite
 
@@ -38,12 +38,15 @@ def test_a_stored_backup_starts_a_run_with_all_that_it_had(tmp_path):
 def test_a_stored_backup_of_format_5_has_its_quarantine_and_its_revocation_too(tmp_path):
     stored = STORED.with_name("backup-5")
     with ShapedRun(tmp_path / "run", "", "--from-backup", stored) as run:
-        assert digest_of_export(run.folder) == "3192142813729e776392679bfcaf813e"
+        assert digest_of_export(run.folder) == BACKUP_5_DIGEST
         [member] = objects("members", run.folder)
         assert (member["applied_tokens"], member["quarantine"]) == (4000, "ordered")
         again = back_up(run.folder, tmp_path / "again")
         assert again.values == Saved(0, "", stored).values
         assert np.count_nonzero(np.frombuffer(again.values, np.float32)[1024:2048]) == 1024
+        model = {"dense": np.zeros((32, 64), np.float32), "statistic": np.zeros(3, np.float32)}
+        assert run.join(ArraySite, model, buffers=["statistic"]).progress.lineage
+    assert "lacks the model's configuration" in output(*init(tmp_path / "other", stored))
     # Only the old run's authority, which isn't kept, could put the list in force.
     assert b"gone" in (tmp_path / "run/first-backup/backup.hw").read_bytes()
 

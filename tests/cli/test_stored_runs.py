@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from backups import BACKUP_5_DIGEST
 from safetensors import safe_open
 
 HERE = Path(__file__).resolve().parent
@@ -100,10 +101,15 @@ def records_of(file):
     return records
 
 
-def words_in(chapter):
+def takes_over(acceptor):
+    """Whether its record has field 14, which comes just before the 18 bytes of `ledger_head`."""
+    return b"\x70\x01\xa2\x01\x12" in acceptor.read_bytes()
+
+
+def words_in(chapter, message="Manifest", file="manifest"):
     """Messages that are put end to end parse as one, with the fields of all."""
-    command = ["protoc", f"-Iheadwater={HERE.parents[1] / 'src'}", "headwater/proto/manifest.proto"]
-    command += ["--decode=headwater.proto.Manifest"]
+    command = ["protoc", f"-Iheadwater={HERE.parents[1] / 'src'}", f"headwater/proto/{file}.proto"]
+    command += [f"--decode=headwater.proto.{message}"]
     text = subprocess.check_output(command, input=b"".join(chapter.values()), timeout=60)
     return set(text.decode().replace(":", " ").split())
 
@@ -112,6 +118,21 @@ def test_format_5_has_its_new_fields():
     words = words_in(records_of(HERE / "stored/format-5/chapters/000000.hw"))
     assert {"record", "records", "outline", "sketch"} - words == set()
     assert {"parts", "doubted", "readings", "failed", "retried"} - words == set()
+    assert {"slice", "begins_slices", "ends_slices", "restored", "number"} - words == set()
+    assert {"drained", "capped", "reported_from", "limited_steps"} - words == set()
+    assert (HERE / "stored/format-5/held").read_text() == "3"
+
+
+def test_format_5_opens_on_a_spare_that_died_in_its_takeover():
+    disk = HERE / "stored/format-5-spare"
+    found = json.loads(subprocess.check_output([HEADWATER, "verify", disk, "--json"], timeout=60))
+    assert (found["version"], found["digest"]) == (0, BACKUP_5_DIGEST)
+    record = {0: records_of(disk / "stripe-0/acceptor.hw")[-5]}
+    assert "takes_over" in words_in(record, "AcceptorRecord", "agreement")
+    ledger = records_of(disk / "stripe-0/ledger.hw")
+    words = words_in({tag: body for tag, body in ledger.items() if tag > 0})
+    assert {"legacy", "quarantines", "lineage", "tenure"} - words == set()
+    assert (disk / "stripe-0/held").read_text() == "0"
 
 
 def test_format_4_has_a_snapshot_and_a_chapter_with_each_new_kind_of_entry():

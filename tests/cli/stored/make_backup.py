@@ -2,7 +2,8 @@
 
     .venv/bin/python tests/cli/stored/make_backup.py backup-5
 
-It prints what the run itself says of that version, for the test to expect.
+It prints what the run itself says of that version, for the tests to expect. It replaces the
+backup, so never give it the name of a released format.
 """
 
 import itertools
@@ -10,6 +11,7 @@ import shutil
 import sys
 import tempfile
 import time
+from contextlib import ExitStack
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -19,15 +21,20 @@ import numpy as np  # noqa: E402
 from backups import ShapedRun, back_up, digest_of_export  # noqa: E402
 from command import objects, output  # noqa: E402
 from headwater import ArraySite, Data  # noqa: E402
+from safetensors.numpy import save_file  # noqa: E402
 
 
 def main(name):
     random = np.random.default_rng(4)
     model = {"dense": np.zeros((32, 64), np.float32), "statistic": np.zeros(3, np.float32)}
-    with (
-        tempfile.TemporaryDirectory() as folder,
-        ShapedRun(Path(folder) / "run", "beat = 0.1", "--run=stored", stripes=2) as run,
-    ):
+    with ExitStack() as stack:
+        folder = stack.enter_context(tempfile.TemporaryDirectory())
+        save_file(model, first := Path(folder) / "first.safetensors")
+        options = ("--run=stored", "--from", first)
+        run = stack.enter_context(
+            ShapedRun(Path(folder) / "run", "beat = 0.1", *options, stripes=2)
+        )
+        (run.folder / "model-files").rmdir()  # The backup then says that it lacks them.
         site = run.join(ArraySite, model, buffers=["statistic"], name="oslo")
         for batch in itertools.islice(site.batches(Data("rows", 5000), 4), 1000):
             model["dense"] += 1e-2 * random.standard_normal((32, 64), np.float32)
@@ -40,6 +47,7 @@ def main(name):
         output("issue", run.folder, "--region=north", "--site=gone")
         output("revoke", run.folder, "--region=north", "--site=gone")
         output("quarantine", run.folder, "--region=north", "--site=oslo")
+        shutil.rmtree(HERE / name, ignore_errors=True)
         shutil.copytree(back_up(run.folder, Path(folder) / "backups", version).place, HERE / name)
         print(digest_of_export(run.folder, version), site.progress)
         print(objects("members", run.folder), objects("data", run.folder))
