@@ -169,6 +169,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [outside-checker](outside-checker.md) | The lab's checker, and evidence that hubs don't write |
 | [outside-checks](outside-checks.md) | The independent audit, and what it found at each commit |
 | [changed-checks](changed-checks.md) | A second reading of the tests and checks that were replaced |
+| [contradictions](contradictions.md) | Where the documents of 0.3.0 contradicted each other, and what became of each place |
 | [loosened-checks](loosened-checks.md) | Checks that were weakened after a failure, and which are strict again |
 | [quicker-ci](quicker-ci.md) | Where CI and the tests waited, and making every test able to fail |
 | [unsteady-tests](unsteady-tests.md) | A hang in CI, and tests that failed now and then |

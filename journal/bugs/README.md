@@ -6,15 +6,19 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [With Accelerate and DeepSpeed, a schedule ran once for each rank](accelerate-deepspeed-schedule-runs-fast.md)
 - [Accelerate read a stream ahead unnoticed](accelerate-reads-a-stream-ahead.md)
 - [The counter of acknowledged tokens fell while a hub recovered](acknowledged-tokens-start-again.md)
-- [After an edit on one rank, the others' advice names no parameter (open)](advice-names-no-parameter.md)
+- [After an edit on one rank, the others' advice named no parameter](advice-names-no-parameter.md)
 - [The load that `export` advised took nothing from a folder](advised-load-matches-no-name.md)
 - [Alerts lost sight of a peer once its credential had expired](alerts-lose-an-expired-peer.md)
 - [The audit's checker missed a planted lie on starved cores (open)](audit-fails-on-starved-cores.md)
+- [A run from a backup admitted a site with any run's checkpoint](backup-admits-any-checkpoint.md)
 - [A run from a backup had no quarantines, and couldn't be given them](backup-forgets-quarantines.md)
+- [A backup named the run's first voters](backup-forgets-the-voters.md)
+- [`backup --version` at a cut-off hub lacked confirmed bars and quarantines](backup-of-a-version-misses-bars.md)
 - [A backup held the cluster file of the machine that made it](backup-takes-a-stale-cluster-file.md)
-- [A backup takes the model's files from the command's own folder (open)](backup-trusts-its-own-folder.md)
+- [A backup took the model's files from the command's own folder](backup-trusts-its-own-folder.md)
 - [One bad handshake ended a running site](bad-handshake-ends-site.md)
 - [An Offer that the hub called a violation was made again for ever](bad-offer-is-retried-for-ever.md)
+- [A bar didn't end a file that a site had open](bar-misses-an-open-file.md)
 - [A Trainer's stream that was mapped in batches lost the last rows of each file](batched-map-loses-tails.md)
 - [The adaptive beat slowed at a constant learning rate](beat-slows-at-a-constant-rate.md)
 - [`begin` started the run over, and the spares' copies were overwritten](begin-overwrites-the-last-copy.md)
@@ -22,13 +26,17 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [With bf16 parameters, weight decay made the weights grow](bf16-decay-grows-weights.md)
 - [A sound site that blended in new data was quarantined](blend-is-taken-for-a-wrong-sign.md)
 - [A stripe that caught up on borrowed budget looked like overspending](borrowed-budget-looks-overspent.md)
+- [A `break` lost a batch if the next step was on another set (partly open)](break-before-another-set.md)
+- [Broken sites slow the stand-in (open for corrupt gradients)](broken-sites-slow-the-main-job.md)
+- [A backup to a bucket left the region in bursts (partly open)](bucket-backup-bursts.md)
 - [A buffer that went back to its first infinity was exported with an old value (open for other huge values)](buffer-back-at-infinity.md)
 - [Buffers left the values that sites gave them](buffers-add-up.md)
+- [A busy hub kept a silent site for longer than T](busy-hub-keeps-a-silent-site.md)
 - [A Slurm job that was still busy at its time limit never ran again](busy-job-is-not-queued-again.md)
 - [A busy rank handed nothing in if an optimizer had sat out the last step](busy-rank-mid-step.md)
 - [A last edit went into the model for only one rank's values](busy-rank-sends-half-an-edit.md)
 - [The Trainer's callback ignored `unit`](callback-ignores-unit.md)
-- [A cap lets too much through, and may outlast `uncap` (open)](caps-are-inexact.md)
+- [A cap let too much through, and could outlast `uncap`](caps-are-inexact.md)
 - [A cast after `join` cancelled the others' work](cast-after-join.md)
 - [`catch_up` can take back the loop's own cut of the rate (open)](catch-up-undoes-a-cut.md)
 - [A hub that had caught up with an idle run went on giving sites the sketch](caught-up-hub-keeps-its-sketch.md)
@@ -37,6 +45,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A wide buffer kept only 24 bits of its distance from its first value](changed-buffer-is-rounded.md)
 - [Chaos seeds starved each other, and reported broken promises](chaos-seeds-starve-each-other.md)
 - [Pods with IPv6 addresses listened only on IPv4](chart-listens-on-ipv4-only.md)
+- [Under the chart, the sites of a removed region were never told](chart-never-tells-removed-sites.md)
 - [After `uncap` and an upgrade, no pod could start](chart-spoils-caps.md)
 - [The simulator called a true verdict false](checker-misses-a-last-entry.md)
 - [A distributed checkpoint's load was undone in a new run](checkpoint-load-in-new-run.md)
@@ -48,7 +57,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Commands ignored `--timeout-s` while the hubs started](commands-do-not-wait.md)
 - [Commands picked a hub that couldn't do what they asked](commands-pick-a-hub-in-doubt.md)
 - [Commands took a hub of the old run for their own](commands-take-another-runs-hub.md)
-- [Commands take one hub's view for the run's (open)](commands-take-one-hubs-view.md)
+- [Commands took one hub's view for the run's](commands-take-one-hubs-view.md)
 - [The commands took an unreadable file for an absent one](commands-take-unreadable-for-absent.md)
 - [An export lacked a quarter of its earliest steps](constants-revalue-work.md)
 - [A NumPy line search in fp16 was stopped near convergence](converged-line-search-is-refused.md)
@@ -64,7 +73,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A hub's crash dropped what its codecs held back](crash-drops-residuals.md)
 - [A hub that kept dying before it was ready fired no alert](crash-loop-fires-no-alert.md)
 - [One hub's crash loop silenced the alert for no versions](crash-loop-pages-nobody.md)
-- [A crashing hub that shortens a chain slows versions (open)](crash-loop-shortens-a-chain.md)
+- [A crashing hub that shortens a chain slowed versions](crash-loop-shortens-a-chain.md)
 - [Credentials of 0.1.0 never expired](credentials-without-an-end.md)
 - [A list of revocations with CRLF line ends was ignored](crlf-revoked-list-ignored.md)
 - [A cut took back part of the other regions' applied work](cut-discounts-applied-work.md)
@@ -81,7 +90,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The third load of a distributed checkpoint ended the job](distributed-loads-end-the-job.md)
 - [At 1.2 bits, the codec's noise stays in some exports (partly open)](dither-noise-stays.md)
 - [A doubled slash in a bucket's path made `backup --every` upload copies without end](doubled-slash-fills-a-bucket.md)
+- [A drain ended without `resume`](drain-ends-without-resume.md)
 - [`drain` succeeded with receipted work unjudged](drain-leaves-receipts-pending.md)
+- [`drain` waited for an idle hub that was cut off, and hid that it had drained a hub that was down](drain-misjudges-an-absent-hub.md)
 - [A run that was started over began drained](drain-outlasts-starting-over.md)
 - [The export of a long run held little of its last steps](drained-export-lacks-last-work.md)
 - [A removed region came back with an older cluster file](dropped-region-table.md)
@@ -114,6 +125,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [After a leader's crash, an export didn't wait for the closing version](export-misses-closing-version.md)
 - [A failed export left a folder that loaded as a mix of two models](export-mixes-two-runs.md)
 - [The export of a run from the first release lacked its frozen tensors without a word](export-omits-late-frozen-tensors.md)
+- [An export right after a hub's crash didn't wait for the closing version](export-outruns-a-crash.md)
 - [An export rounded away the work of a site that trained in fp32](export-rounds-other-fp32.md)
 - [An old backup that couldn't be deleted made `--every 1h` write a backup every 30 s](failed-delete-repeats-backups.md)
 - [A batch whose read failed counted as trained](failed-read-counts-as-trained.md)
@@ -124,6 +136,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Replicas that were 2 s apart elected nobody](far-replicas-elect-nobody.md)
 - [Long work was added to another model than its own (the rule's nature)](far-work-is-added-elsewhere.md)
 - [In long versions a faster region has less say than its tokens (the rule's nature)](fast-region-has-less-say.md)
+- [A fast site ended its schedule before the run did (partly open)](fast-site-ends-early.md)
 - [A fast torchtitan site couldn't start again](fast-titan-site-cannot-restart.md)
 - [A fast Trainer read its stream again while rows were unread](fast-trainer-rereads-stream.md)
 - [A fenced head could keep its counter](fenced-head-keeps-its-counter.md)
@@ -140,13 +153,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An fp8 buffer of ones reached another site as 56](fp8-buffer-read-as-number.md)
 - [After a burst of versions, fresh work was discounted](fresh-work-is-discounted.md)
 - [A hub that was frozen or cut off confirmed work that no version could take](frozen-hub-confirms-stale-work.md)
-- [A pipeline with a wholly frozen stage can't join (open)](frozen-stage-cannot-join.md)
+- [A pipeline with a wholly frozen stage couldn't join](frozen-stage-cannot-join.md)
 - [FSDP1 could not train with frozen weights, or without sharding](fsdp1-frozen-or-unsharded.md)
 - [FTRL undid every merge, and wasn't refused (open)](ftrl-undoes-merges.md)
 - [A hub whose own payloads filled its disk never freed any](full-disk-never-prunes.md)
 - [A site on a nearly full link never caught up](full-link-never-catches-up.md)
 - [A spare with no room kept a stripe from the worker that had returned](full-spare-keeps-the-stripe.md)
 - [`status` counted the vote of a hub whose worker's disk was full](full-worker-counts-as-vote.md)
+- [FSDP's gathered weights kept their NaN after a reset in a wait](gathered-weights-outlive-a-reset.md)
 - [With `per_step`, a `give_back` right after a dropped step was ignored (partly open)](give-back-after-a-dropped-step.md)
 - [`give_back` in a loop that accumulates made repeats with no record](give-back-hides-repeats.md)
 - [A decay with another formula ruined the model, and nothing was refused](guessed-decay-ruins-the-run.md)
@@ -159,6 +173,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The Trainer's callback made a stream train on its validation rows](held-out-rows-are-trained.md)
 - [A region with 30 times the rate was hardly limited](high-rate-region-is-not-limited.md)
 - [`headwater history` ended a hub that had one rotten bit](history-meets-rot.md)
+- [A restart or a takeover lost a version that a reader held (partly open)](hold-ends-with-its-hub.md)
 - [A hook that cleared the gradients hid the weight decay](hook-hides-gradients.md)
 - [After `join`, a copy of the model couldn't be compiled or scripted](hooks-break-copies.md)
 - [A hub with a new disk gave up one checkpoint after another](hub-chases-checkpoints.md)
@@ -176,9 +191,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`Join` dialed for ever if a name wasn't UTF-8](join-hangs-on-bad-name.md)
 - [`Join` waited for ever on one stalled connection](join-hangs-on-stalled-stripe.md)
 - [An integer buffer that jumped up and down was exported stale](jumping-integer-is-exported-stale.md)
+- [A killed backup's upload stayed in the bucket (partly open)](killed-upload-stays.md)
 - [A hub that was behind spent its link on kept versions](laggard-fetches-history.md)
 - [A large edit outside `editing` stops a sound job (open)](large-clip-stops-a-job.md)
-- [A finite float64 buffer above 3.4e38 keeps a site out, as "not finite" (open)](large-float64-buffer-is-called-nan.md)
+- [A large ledger entry was sent again and again on a thin link](large-entry-is-sent-again.md)
+- [A finite float64 buffer above 3.4e38 kept a site out, as "not finite" (partly open)](large-float64-buffer-is-called-nan.md)
 - [A sound model with large weights had every delta refused](large-weights-are-refused.md)
 - [An optimizer that scales its own rate gets less weight decay than alone](lars-gets-less-decay.md)
 - [A pass whose last step had no tokens ended in an error](last-batch-without-tokens.md)
@@ -191,7 +208,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`init --from-backup` took the folder of a live run](late-from-backup-stops-hubs.md)
 - [A frozen tensor that the first late fingerprints lacked was never compared](late-frozen-tensor-is-never-compared.md)
 - [An export held another model's frozen tensors](late-init-from.md)
+- [A region that joined a run from a backup late had lost its quarantines](late-region-loses-its-quarantines.md)
 - [Applied deltas of a small or late region were missing from the model](late-region-work-is-off.md)
+- [A busy stripe missed a site's bytes, and the site was removed as silent](late-tick-misses-a-sites-bytes.md)
+- [A late undo of a rewind kept the run's steps and tokens](late-undo-keeps-the-counts.md)
+- [A delayed `unpin` or `release` undid a later `pin` or `quarantine`](late-wish-undoes-a-later-one.md)
 - [With Megatron's layer-wise optimizer in fp32, ranks kept half of their own first weights](layerwise-ranks-keep-own-weights.md)
 - [No versions came while the only working region was three hops from the leader](leader-too-far-from-work.md)
 - [`leave` succeeded though the last step had been dropped with a load](leave-confirms-a-step-dropped-with-a-load.md)
@@ -200,8 +221,10 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Ranks that left with unequal steps aborted their hub](leaving-ranks-abort-the-hub.md)
 - [Open: a hub's memory and start grow with the ledger](ledger-grows-without-bound.md)
 - [A loop that left an iteration lost samples, or repeated them](left-iteration-loses-samples.md)
+- [A loader that the loop had left kept other sites waiting](left-loader-holds-the-pass.md)
 - [A region that a new run left out kept its power there](left-out-region-keeps-its-power.md)
 - [A new run silently started from an earlier run's weights](leftover-first-weights.md)
+- [With two loaders, Lightning made unrecorded repeats, or left a done batch untrained](lightning-miscounts-two-loaders.md)
 - [A limit that outlasted its peers cut sound work](limit-outlasts-its-peers.md)
 - [A NumPy line search and a loop of two optimizers were taken for each other](line-search-is-refused.md)
 - [Links that fell to a small part of their budget stalled versions](link-falls-without-notice.md)
@@ -215,8 +238,10 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A NaN in a local parameter outlasted the reset](local-parameter-stays-nan.md)
 - [`local=` couldn't name a parameter that had a master](local-parameter-with-master-is-refused.md)
 - [With little noise and long versions, the export is worse than one site's model (open)](long-versions-end-worse.md)
+- [With long versions, a region's only site was hardly judged](long-versions-hide-noise.md)
 - [The Lookahead of timm took back other sites' work](lookahead-goes-unnoticed.md)
 - [A path that loses a quarter of its packets was used, though a relay was sound](lossy-path-is-used.md)
+- [A chapter that was deleted on every voter stopped their votes (partly open)](lost-chapter-stops-the-votes.md)
 - [A hub that had lost its revocations took an incomplete list for whole](lost-list-is-mended-by-one-that-missed.md)
 - [One lost machine stopped its region's rounds until the whole model had crossed the LAN](lost-machine-stops-rounds.md)
 - [With two heads, updates that were called lost were applied](lost-update-is-applied.md)
@@ -227,7 +252,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A site with 33,000 tensors never got an update through](many-tensors-with-decay.md)
 - [A mask that follows every step left small values in the export (partly the rule's nature)](mask-is-not-exact-in-exports.md)
 - [The Trainer's callback undid a split of the data among members](members-split-is-undone.md)
-- [In a run from a backup, `members --until` leaves out the old run's tokens (open)](members-until-drops-the-old-run.md)
+- [In a run from a backup, `members --until` left out the old run's tokens](members-until-drops-the-old-run.md)
 - [A flipped bit in a hub's memory gave one version two digests](memory-error-is-served.md)
 - [A damaged ledger entry, which was mended at once, ended `backup --every`](mendable-damage-ends-backups.md)
 - [A hub refused the right cluster file after one start with a slip](mended-cluster-file-is-refused.md)
@@ -239,6 +264,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [One site's miscount took the run, and ended it](miscount-ends-the-run.md)
 - [Prodigy's weight decay was overstated, and ruined the model](misread-decay-ruins-the-run.md)
 - [SGD with momentum diverges at rates that one site bears (open)](momentum-rings-at-high-rates.md)
+- [Under Muon with a low momentum, a site with other data was quarantined as noise](muon-is-taken-for-noise.md)
+- [One NaN row made the other open files of a stream fail](nan-row-fails-sound-files.md)
 - [A run from a narrow export refused a site that had loaded it](narrow-export-refuses-its-own-weights.md)
 - [A version of -1 was taken for the largest number](negative-version-is-huge.md)
 - [An `editing` block inside another stopped the job](nested-editing-stops-the-job.md)
@@ -267,9 +294,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An old drain came back by itself](old-drain-returns.md)
 - [A new head lacked old entries for over a minute](old-entries-come-last.md)
 - [A hub with an old cluster file shut a new voter out](old-file-shuts-a-voter-out.md)
+- [An old copy of the folder gave a new run its own revoked credentials](old-folder-brings-revoked-credentials.md)
 - [Old spares turned a second run from a backup into the first](old-spares-replace-a-second-branch.md)
 - [An earlier `unpin` undid a confirmed pin](old-unpin-comes-back.md)
 - [A site that once changed an integer buffer erased the others' later writes](old-write-erases-newer.md)
+- [A returning hub still lacked older entries after 90 s (open)](older-entries-come-slowly.md)
 - [With an older transformers, a fast member ended early](older-trainer-quits-early.md)
 - [One of two DeepSpeed engines skipped a step, and the repeat had no record](one-engines-skip-hides-a-repeat.md)
 - [One hub's `history` key deleted every hub's kept versions](one-hub-erases-history.md)
@@ -288,6 +317,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A hub of another history runs on once its voters are replaced (open)](other-history-outlives-its-voters.md)
 - [A site with another RoPE base joined with only a warning](other-rope-joins.md)
 - [The version that ended an outage undid the discount of old work](outage-gain-undoes-discount.md)
+- [An outage's version raises the loss of a job at its noise floor (open)](outage-raises-a-settled-loss.md)
 - [A hub whitened by its own file, against the ledger's rule](outer-rate-counts-in-each-region.md)
 - [Overloaded hubs removed running sites as silent](overloaded-hub-removes-sites.md)
 - [A site's own count in a buffer was set back after its hub paused](own-count-falls-back.md)
@@ -304,19 +334,24 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A test's paused hub went on by itself](paused-hub-is-woken.md)
 - [Paying out a user's momentum lost applied work](pay-out-loses-work.md)
 - [No alert fired when all pods were pending](pending-pods-raise-no-alert.md)
+- [Each `site.batches(per_step=...)` on several ranks leaked a process group](per-step-batches-leak-a-group.md)
 - [A version that only a minority could rebuild was never stored](pin-is-never-stored.md)
 - [`pin` said "stored on a majority" of a version that one disk had](pin-is-on-one-disk.md)
 - [A recent version was deleted while its pin was on the way](pin-loses-race.md)
 - [Replacing disks one at a time lost pinned versions](pin-lost-as-disks-are-replaced.md)
 - [`pin` waited for a paused replica](pin-waits-for-a-paused-replica.md)
+- [A Trainer with a plain DataLoader of its own ignored the run's samples](plain-loader-ignores-the-run.md)
 - [The end of a `Pool` dropped the last work of its tasks](pool-kills-its-sites.md)
 - [A preempted Slurm job ended for good, as completed](preempted-job-ends-for-good.md)
+- [A site that adds noise for privacy was quarantined](privacy-noise-is-quarantined.md)
 - [SAM with gradient accumulation is stopped as training with no optimizer, now only in 16 bits](probes-are-taken-for-training.md)
+- [After `leave`, `site.progress` lacked steps that it had confirmed](progress-is-stale-after-leave.md)
 - [A site that joins just after another has left got older buffers](quick-join-gets-old-buffers.md)
 - [A quick site among slow ones was held as if it ended an outage](quick-site-is-held.md)
 - [A quick site among slow ones got no work in](quick-site-is-never-called.md)
 - [One quick step gave a site half of the say](quick-step-takes-the-say.md)
 - [A small, quiet tensor kept all of its compression noise](quiet-tensor-keeps-its-noise.md)
+- [A rank aborted at its exit with "terminate called without an active exception" (torch's)](rank-aborts-at-exit.md)
 - [Three crashes of one rank stopped its site for good](rank-crashes-stop-site.md)
 - [A rank's `Leave` blocked though its work was applied](rank-waits-out-its-leave.md)
 - [A site's ranks deadlocked after a restart](ranks-deadlock-after-restart.md)
@@ -347,7 +382,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A leader could abort if a region was added while it heard no hub](region-added-while-no-hub-is-heard.md)
 - [A residual that was dropped on its way was never sent again](relay-drops-a-residual.md)
 - [A relay stopped before the hub behind it](relay-stops-before-its-hub.md)
+- [With one-way firewalls, hubs used dead relays and missed live ones](relays-are-told-the-wrong-way.md)
 - [After an operator's quarantine, a site of noise was never caught again](released-noise-is-never-caught.md)
+- [`members` said that a removed region's hub had restarted](removal-counts-as-restart.md)
 - [A hub that is paused during its region's removal blames a rival](removed-hub-blames-a-rival.md)
 - [A removed region made versions while `status` said "drained"](removed-region-trains-unseen.md)
 - [After a reboot without its spare, a hub's peers counted the spare as its head](removed-spare-counted-as-head.md)
@@ -384,7 +421,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A restarted hub took back writes to buffers that were applied](restart-takes-back-applied-writes.md)
 - [A machine that restarted during a change refused its own hub](restarted-machine-refuses-its-hub.md)
 - [A stream's restarted site got no file, though most were unopened](restarted-site-gets-no-file.md)
-- [Versions don't start again while hubs keep restarting (partly open)](restarts-stop-versions.md)
+- [Versions didn't start again while hubs kept restarting](restarts-stop-versions.md)
 - [History's commands asked a hub that was left behind](restore-asks-left-behind-hub.md)
 - [Restoring a version with a flipped bit ended a healthy run](restore-of-rotten-version.md)
 - [Restoring the version that ended an outage counted as another outage](restore-repeats-an-outage.md)
@@ -412,6 +449,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`revoke --older` brought a void credential back](revoke-older-revives.md)
 - [`revoke` confirmed without telling every machine that admits sites](revoke-skips-machines.md)
 - [Two machines of a region took the other regions' sessions from each other](rivals-take-each-others-sessions.md)
+- [Room for a thin hub to catch up can stretch everyone's period (open)](room-to-catch-up-slows-everyone.md)
 - [One flipped bit let a revoked site back in](rotten-revoked-list-admits.md)
 - [With DeepSpeed's `round_robin_gradients`, the run's tensors were scrambled](round-robin-scrambles-tensors.md)
 - [One large edit of a row went out as work (open)](row-edit-overshoots.md)
@@ -423,16 +461,19 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A save that reordered rows in place wasn't noticed](save-that-writes-slices-is-missed.md)
 - [The documented way to start from a Pythia or a Mixtral failed](saved-folder-is-refused.md)
 - [`save_config` left out a scaling that the job had applied to RoPE's table](scaled-rope-is-left-out.md)
+- [DeepSpeed's loss scaler made a sound batch fail](scaler-fails-a-sound-batch.md)
 - [A step that a loss scaler skipped counted as trained](scaler-skip-counts-as-trained.md)
 - [Some schedules didn't go back with the run](schedule-misses-a-rewind.md)
 - [`catch_up` ran a scheduler that stops counting to a rate of zero](scheduler-runs-away.md)
 - [A sealed delta hid an outage from its region's prediction](sealed-delta-hides-an-outage.md)
+- [The search for a bad sample hung in a loop with two sets](search-waits-in-another-set.md)
 - [`join` dropped a second DeepSpeed optimizer](second-deepspeed-optimizer-is-dropped.md)
 - [A second `leave` confirmed work that was in no version](second-leave-succeeds.md)
 - [The work of a second outage was applied with momentum (partly the rule's nature)](second-outage-gets-momentum.md)
 - [A Trainer's second phase had a wrong rate](second-phase-has-wrong-rate.md)
 - [A second phase skipped as many steps as its checkpoint had made](second-phase-skips-steps.md)
 - [A batch that was skipped twice counted as trained](second-skip-counts-as-trained.md)
+- [On thin links, the second version took many times as long as any other](second-version-is-taken-for-an-outage.md)
 - [After FSDP2's usual load, a site sent only zeros](sharded-assign-loses-work.md)
 - [Under FSDP2, different experts with one name were taken for copies](sharded-experts-are-taken-for-copies.md)
 - [A loss that was a DTensor ended the step](sharded-loss.md)
@@ -502,6 +543,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A `StatefulDataLoader`'s workers died of the job's SIGTERM](stateful-loaders-workers-die.md)
 - [A site in a checkpoint hid a load into a new run](stateful-site-wipes-first-load.md)
 - [`status` blamed the link for an expired credential](status-blames-link-for-credential.md)
+- [`status` said to start a site when no hub had the first weights](status-hides-the-missing-start.md)
 - [`status` called a run "advancing" while no replica could vote](status-ignores-the-votes.md)
 - [`status` showed a change as in force that wasn't](status-misses-a-machines-file.md)
 - [`status` named no spare or hub that had started with an old setting](status-misses-a-stale-setting.md)
@@ -515,6 +557,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A clean stop lost receipted work when versions were slow](stop-outlasted-by-slow-versions.md)
 - [A stop over very thin links ran out of time, and lost unjudged work](stop-over-thin-links.md)
 - [A stop without a leader lost work, and exited with 0](stop-without-a-leader-loses-work.md)
+- [With the hubs stopped, `remove-region` removes a promoted voter (open)](stopped-run-removes-a-voter.md)
 - [A stray file among the credentials stopped commands](stray-credential-files.md)
 - [One stray version made `status` call a stalled run advancing](stray-version-hides-a-stall.md)
 - [Short epochs over a stream lost rows](stream-break-loses-rows.md)
@@ -524,13 +567,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A buffer of one value with a stride crashed `join`](strided-value-crashes-join.md)
 - [`verify --export` saved nothing from stripes that shared only an old version](stripes-share-an-old-version.md)
 - [Stopping a hub's stripes one by one waited 60 s for each](stripes-stop-one-by-one.md)
-- [`status` may call a version good on too little evidence (open)](summaries-vouch-for-versions.md)
+- [`status` called a version good on too little evidence](summaries-vouch-for-versions.md)
 - [Sites wait for samples, or leases move for nothing (open)](supply-stalls.md)
 - [A rebooted survivor gave no backup (partly open)](survivor-gives-no-backup.md)
 - [Putting perturbed weights back with `load_state_dict` dropped the step](swap-back-drops-steps.md)
 - [A handover lost the running mean that `drain` had named](takeover-loses-running-mean.md)
 - [Three takeovers left a pinned version on no hub](takeovers-strand-a-pin.md)
 - [A tensor's name could write a line into a hub's log](tensor-name-forges-log-line.md)
+- [A Trainer with workers hung on a stream of tensors](tensor-stream-runs-out-of-files.md)
 - [A test of poisoned updates crashed now and then](test-reads-an-empty-list.md)
 - [A test failed when one process ran the whole suite](tests-run-out-of-descriptors.md)
 - [Very thin budgets were overspent](thin-budgets-are-overspent.md)
@@ -542,7 +586,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [After a thin hub's restart, none of its region's work counted](thin-hub-restart-ends-its-work.md)
 - [A thin region that led lost all its work, and versions got no digests](thin-leader-gets-no-sketch.md)
 - [A region on a fourteenth of the others' link lost some of its work](thin-region-gets-stale.md)
-- [A thin hub relayed where a wide route had one relay more, and still does with two (open)](thin-relay-beats-wide-chain.md)
+- [A thin hub relayed where a wide route had more relays](thin-relay-beats-wide-chain.md)
 - [A replica that rebooted on a thin link lost all its region's work](thin-replica-reboots.md)
 - [With a spare, a replica that rebooted on a thin link still lost all its region's work](thin-replica-with-a-spare-reboots.md)
 - [One array under two names trained a far worse model](tied-arrays-diverge.md)
@@ -552,6 +596,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Work older than the bound was applied](too-old-work-is-applied.md)
 - [Under `torchrun`, a site had 30 s to save and leave, where the manual said five minutes](torchrun-cuts-the-last-save-short.md)
 - [Sites read int64 values of a buffer that nobody wrote](torn-integer.md)
+- [A Trainer that was busy while others finished the run could still fail](trainer-fails-after-the-runs-end.md)
 - [A resumed Trainer lost the callback's options](trainer-forgets-options.md)
 - [A Trainer that had begun alone died at its first checkpoint](trainer-from-own-checkpoint.md)
 - [A Trainer died in a race at the run's start](trainer-meets-unit-mid-step.md)
@@ -587,7 +632,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`verify` passed a disk that lacked a pinned version](verify-passes-missing-pin.md)
 - [`verify --export` gave an old version if the disk lacked a chapter](verify-stops-at-a-missing-chapter.md)
 - [A drain closed a restored closing version again](version-is-closed-twice.md)
-- [After all hubs crash, a version's digest can be all zeros (open)](version-loses-its-digest.md)
+- [After all hubs crashed, a version's digest could be all zeros](version-loses-its-digest.md)
 - [`vouch` called a sound disk "empty, damaged or replaced"](vouch-calls-a-sound-disk-empty.md)
 - [`status` offered `vouch` for a disk that a spare had replaced](vouch-for-a-replaced-head.md)
 - [`vouch` took a copy that the hub's own machines knew to be old](vouch-takes-a-known-old-copy.md)
@@ -598,8 +643,10 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Each wait for samples skipped a step of the schedule](waits-skip-schedule-steps.md)
 - [After a warm restart of the learning rate, every update was refused](warm-restart-is-refused.md)
 - [Newcomers that warmed up got the run's first site limited](warm-up-limits-first-site.md)
+- [A site that warms up while its hub is down can be limited (open)](warm-up-outlasts-a-crash.md)
 - [A Lightning job with weight averaging ends in an error (open)](weight-averaging-ends-in-an-error.md)
 - [A region whose link was widened stayed behind for minutes](widened-link-gets-no-room.md)
+- [`resume` failed at a hub whose worker had lost the WAN](wishes-die-at-a-hub-with-a-cut-stripe.md)
 - [A loader's worker hung when it collected an ended site](worker-collects-a-group.md)
 - [A normal end dropped the last work, and a failed one handed in half a step](worker-drops-last-work.md)
 - [A worker that had stepped in an executor's thread never ended](worker-with-executor-hangs.md)
@@ -608,7 +655,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [One wrong checkpoint on two replicas kept a restore from being undone](wrong-checkpoint-blocks-undo.md)
 - [`credentials` called another run's file valid](wrong-credential-is-valid.md)
 - [One site's wrong weight decay ruined the model](wrong-decay-is-not-limited.md)
-- [A rate that went wrong in an outage passed the limit (open for one site's long update)](wrong-rate-hides-in-an-outage.md)
+- [A rate that went wrong in an outage passed the limit (open if no peer is back, and for some C++ loops)](wrong-rate-hides-in-an-outage.md)
 - [A wrong sign that begins late can escape the quarantine (open without a reported loss)](wrong-sign-is-missed.md)
 - [A restart in a run's first rounds could be told that the run was new](young-run-looks-new.md)
 - [Weight decay inside ZeRO was reported by AdamW's rule](zero-hides-its-decay.md)
