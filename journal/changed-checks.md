@@ -577,3 +577,8 @@ The job's log was lost. Slurm signals every process of a step, so it may have en
 
 `format-5` and `backup-5` are of an unreleased format, and were written again by the programs of 5be8e364. So their digests have changed. `format-5-spare` is new, and has a spare's disk in the midst of a takeover.
 Together they have every field that format 5 added but `DataDone.earlier`, which four kinds of stream failed to bring about.
+
+## Outside scripts that the chart's fixes outdated
+
+Six outside scripts stand in for Kubernetes, and give each pod its own port by rewriting `0.0.0.0:7300`. The chart now renders `[::]:7300`, so they need that text instead.
+One also needs `leaving={lima}`, since it renders the chart with no cluster to look up. Someone who didn't write those two changes read them: no check differs. A real `helm upgrade` has never done that lookup.

@@ -509,6 +509,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [One site with a thin uplink stopped its region after a machine's restart](slow-donor-stops-the-region.md)
 - [After a hub's reboot, one site's slow uplink held up its region](slow-giver-stalls-region.md)
 - [`Join` started over for ever on a slow link](slow-link-never-joins.md)
+- [Some recoveries were slow (partly explained)](slow-recoveries.md)
 - [Three hubs that caught up at once took over 30 s to rejoin](slow-rejoin-of-several-hubs.md)
 - [One slow site that returned late kept all others from fetching a model](slow-returner-blocks-other-sites.md)
 - [A sound slow site was quarantined](slow-site-is-quarantined.md)

@@ -9,3 +9,5 @@ With unequal data and a hub's crash during the cut, it rose 4 to 7 times.
 In the second case, the crashed region's short deltas made two versions alone, and the outage's mean then left that region out.
 
 **Left to do.** No fix has been tried, and there is no test. Less weight on the regions' mean would lose confirmed work, so the version would have to pay it out over time.
+
+**Seen again.** `bench/run outages kills` missed the bound of 5% in 4 of 15 cases, by at most 1.44 times. The machine was crowded, and the loss was near its noise floor. That was not repeated on quiet cores.
