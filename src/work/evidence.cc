@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <ranges>
 #include <utility>
 
 namespace headwater::judging {
@@ -215,7 +214,8 @@ void Evidence::NoteFreeRide() {
   const bool rides = std::abs(near->own) < std::max(kNothing * near->chance, kTrace * near->peers);
   riding_for_ = rides ? std::max(riding_for_ + 1, stints_.size()) : 0;
   const Losses& now = losses_.back();
-  for (const Losses& then : losses_ | std::views::reverse | std::views::take(riding_for_)) {
+  for (std::size_t back = 1; back <= std::min(riding_for_, losses_.size()); ++back) {
+    const Losses& then = losses_[losses_.size() - back];
     const double theirs = then.others[Stint::kNeighbours].value_or(0);
     if (then.own >= kSameLoss * theirs || theirs >= kSameLoss * then.own) return;
     had_free_ride_ |= then.own > kFreeRide * now.own &&

@@ -149,8 +149,8 @@ bool Meter::HoldBack(Site& site, SiteUpdate& update, double seconds) const {
 void Meter::Cap(Site& site, SiteUpdate& update, double seconds, double waited_s,
                 double tokens_s) const {
   const double passed_s = site.allowance ? std::min(waited_s, seconds) : 0;
-  auto& [known_s, unused_s, longest_s] =
-      site.allowance ? *site.allowance : site.allowance.emplace();
+  if (!site.allowance) site.allowance = Allowance();
+  auto& [known_s, unused_s, longest_s] = site.allowance.value();
   // Work may reach back to before the clock began, as when this hub has just started.
   const double added_s = std::max(passed_s, seconds - known_s);
   known_s += added_s;
