@@ -22,6 +22,8 @@ The stand-in's noise from the first step had been found that way too, and the fr
 In return it must be over within 24 stints, and the neighbours' loss must fall by a quarter too.
 
 **Cost.** Noise is no longer found under Muon, or with white inputs, unless the site's loss falls with its neighbours'.
-`scenarios/broken.toml` names its sites after 7 or 10 versions, where 10 are allowed. Its peers agree steadily for only a few steps after the grain is known, and then by hardly enough. A build on the way to this one missed the site for that reason.
+
+**`scenarios/broken.toml` is unsteady, and was so before.** It missed its random site in 1 of 8 runs, and in 1 of 6 with the earlier rule for noise. The other runs named it after 7 to 10 versions, where 10 are allowed.
+Its peers agree steadily for only a few steps after the site's grain has gone, and then by hardly enough. Going by their lowest agreement in place of a steady one also failed 1 of 6 runs, so we took that out.
 
 **Tests.** `Jury.ASiteThatHasLittleGrainIsNotRefused*` and the one after it. `Jury.KnownBugNoiseIsFoundAtASiteThatNeverHadGrain` is expected to fail.
