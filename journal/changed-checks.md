@@ -582,3 +582,12 @@ Together they have every field that format 5 added but `DataDone.earlier`, which
 
 Six outside scripts stand in for Kubernetes, and give each pod its own port by rewriting `0.0.0.0:7300`. The chart now renders `[::]:7300`, so they need that text instead.
 One also needs `leaving={lima}`, since it renders the chart with no cluster to look up. Someone who didn't write those two changes read them: no check differs. A real `helm upgrade` has never done that lookup.
+
+## Weaker after the last repairs of limits and caps
+
+| Check | What changed | State |
+|---|---|---|
+| A cap holds at any pace | Its first update went from 1 s to 2 s, so that no later one claims a longer time | Weaker. The old start is an expected failure |
+| A wrong rate in an outage | The peers now return first, and any limited receipt passes | Weaker, and renamed. A site that returns alone is an expected failure |
+| Two outside scripts with a noisy site | Their noise is even, which [is no longer quarantined](sign-trials.md) | They fail as written. Copies with uneven noise pass, but aren't as strict |
+| An outside script on a backup's sites | Its rig now runs `init --from-backup` before it edits the cluster file | As strict, by a second reader |

@@ -157,10 +157,12 @@ Twenty-three drawn upgrades from 0.3.0 kept their digests.
 The earlier records were gone, so the tester traced each repeated file of these: 52 had lost rows, the sites of 8 had ended, and 2 had padded a last batch. So those alarms were the checker's.
 It now allows unfinished lists only for streams, and wants a trained row for each such file. Its forged records showed one blind spot: any bar on versions excused a set's repeats. With that mended it caught 83 forgeries, skipped 2, and missed none.
 Five runs still had an alarm. Three met documented limits, and one the late undo of a rewind, which is mended since. One broke a time limit of P6, probably since the tester's slow disk also slowed the runtime folder.
-About 70 drawn runs of the clients and 75 of the operator's commands lost nothing either. Their testers' finds came from reading the code.
+About 70 drawn runs of the clients and 75 of the operator's commands lost nothing either. 
+**On f814481d,** two more recorded runs kept every promise, and 24 drawn layouts of firewalls kept versions going.
 
 **Leads that nobody has tried:**
 
+- In four drawn runs, a stop with no drain and then `restripe` left a kept version that no hub had. A short script didn't show it. By the code, two such versions hold up new kept ones for up to 384 versions.
 - A far operator's `pin` may starve if the pins change faster than a round trip. `step(0)` moves a lone NumPy site's schedule.
 - A stream with 5 bad files among 16 once also failed two sound ones. A site exits with 1 if a bad sample's last try is its last update.
 - `init --from` refuses six kinds of transformers model, among them `marian` and `nomic_bert`. Uploads to a bucket, real systemd and real pods got no test from outside.

@@ -12,6 +12,9 @@ A new head takes its precedents from the ledger, where the counts are the lowere
 **The fix's own bug,** which an independent test found: a sound site lost all tokens of an outage. A short update that was sent again started the new head's clock, and the long one came right behind it. Short updates also wiped the saved time.
 Work may now reach back to before the clock began, and the savings go by the longest recent update.
 
+**What is left.** A site can so be credited for time before the clock began that it only claims, up to the length of its longest update. A second reader saw that in a changed test.
+`MeterTest.KnownBugACapCreditsNoTimeThatASiteOnlyClaims` is expected to fail.
+
 **Not built.** Clearing the precedents at `uncap`, or taking the claims for them, would let a site that still miscounts in at once.
 
 **Cost.** The name of each capped site, in each version. A site whose batch really grew over tenfold while a cap held it down makes an absurd jump at `uncap`, as it would have without the cap.

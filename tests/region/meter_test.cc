@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "main/known_bug.h"
 #include "work/health.h"
 
 namespace headwater::regional {
@@ -297,6 +298,14 @@ TEST_F(MeterTest, ACapHoldsAtAnyPaceAndCostsASiteBelowItNothing) {
       ASSERT_EQ(Count("sound", sound).tokens, 980) << seed << " " << round;
     }
   }
+}
+
+// It looks like the long update of an outage from before the hub's start.
+TEST_F(MeterTest, KnownBugACapCreditsNoTimeThatASiteOnlyClaims) {
+  meter.SetCaps({{"odd", 1000}});
+  Count("odd", {.step_tokens = 1});
+  const SiteUpdate update = Count("odd", {.step_tokens = 100'000, .seconds = 0.5, .step_s = 0.9});
+  KnownBug([&] { EXPECT_LE(update.tokens, 1500); });
 }
 
 // Short updates that were on their way come first, and the long one right behind them.

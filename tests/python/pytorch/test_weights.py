@@ -92,9 +92,7 @@ class Stepper:
 
 
 @pytest.mark.parametrize("uses_torch", [False, True], ids=["numpy", "torch"])
-def test_a_rate_that_goes_wrong_in_an_outage_is_limited_though_its_site_returns_alone(
-    tmp_path, uses_torch
-):
+def test_a_rate_that_goes_wrong_in_an_outage_is_limited_once_peers_are_back(tmp_path, uses_torch):
     """400 noisy steps at 20 times the rate are as large as 400 sound ones that agree."""
 
     def is_limited(rate, agree):
