@@ -591,3 +591,10 @@ One also needs `leaving={lima}`, since it renders the chart with no cluster to l
 | A wrong rate in an outage | The peers now return first, and any limited receipt passes | Weaker, and renamed. A site that returns alone is an expected failure |
 | Two outside scripts with a noisy site | Their noise is even, which [is no longer quarantined](sign-trials.md) | They fail as written. Copies with uneven noise pass, but aren't as strict |
 | An outside script on a backup's sites | Its rig now runs `init --from-backup` before it edits the cluster file | As strict, by a second reader |
+
+## Two tests with a race of their own
+
+| Test | Why it failed once | Now |
+|---|---|---|
+| A run on six hosts | The marks had to judge every delta. One held only the update of a site that the test killed before its receipt, so no record says what it should hold | Every delta with a receipt must be judged. At most two may have none, one for each kill of sites. That is looser by those two |
+| A drain fails while a hub out of its reach has work | It lowered the budgets while a version was on its way. By the hubs' logs, the drain then likely named a hub that lacked that version, and not the one out of reach | It drains before it lowers the budgets, and resumes. The check is unchanged |

@@ -51,3 +51,12 @@ Hubs now compute each version twice, and sites make one more pass over each upda
 
 No run broke a promise. Sites were busy for 0.970 to 0.973 of the time before, and 0.967 to 0.973 after. So this job shows no cost. Its model has only 10M values, and
 [the second computation](bugs/memory-error-is-served.md) takes a hub of 100M values from about 0.71 to 1.06 s of CPU for each version. The target is judged on running versions, so it doesn't show the closing version's higher loss.
+
+Later fixes added a sample of each step, credit for long messages, and the run's count in each verdict. Two commits took turns in the same way:
+
+| Seconds to the target | Seed 201 | Seed 202 | Seed 203 |
+|---|---|---|---|
+| 0e3087e1 | 105.4 | 102.2 | 102.5 |
+| 8f8e4252 | 101.3 | 103.5 | 102.3 |
+
+No run broke a promise, and they show no cost. The first run waited 62 s for the host's cores in all, and the others under 2 s, so the first pair shows no gain either.

@@ -202,7 +202,9 @@ def test_a_drain_fails_while_a_hub_out_of_its_reach_has_work(tmp_path):
         hubs.serve_all()
         hubs.site("oslo", "west", values=4_000_000)
         hubs.advance("north", 2)
-        set_budgets(hubs, 0.5)  # West's next delta takes minutes.
+        output("drain", hubs.folder)  # Or the others may lack a version that would take minutes.
+        set_budgets(hubs, 0.5)  # West's next delta does.
+        output("resume", hubs.folder)
         receipts = len(hubs.events("oslo", "receipt"))
         eventually(lambda: len(hubs.events("oslo", "receipt")) > receipts + 1)
         hubs.edit(f'0.1:{hubs.site_port("west")}"', f'0.2:{hubs.site_port("west")}"')

@@ -11,6 +11,7 @@ from contextlib import contextmanager
 from dataclasses import replace
 
 import pytest
+from headwater_lab.checks import marks
 from headwater_lab.checks.matrices import Replay
 from headwater_lab.checks.weights import snapshot_version
 from headwater_lab.errors import UsageError
@@ -168,9 +169,13 @@ class TestARun:
         assert result.returncode == 0, result.stdout + result.stderr
         # The marks must judge every delta. The replay of matrices can't judge the newest, which
         # momentum has hardly paid out, or those beside an update that lost its receipt.
-        notes = [note for note in report["unchecked"] if "P2 in the matrices" not in note]
+        counted = "P2 in the matrices", "P2 in the marks for"
+        notes = [note for note in report["unchecked"] if not note.startswith(counted)]
         assert not [note for note in notes if note.startswith(("P2", "P8"))]
         record = Record.load(RunFolder(packs.parent / "merged"))
+        # Each of the two kills of sites may leave one delta that no receipt names.
+        unjudged = marks.unjudged(record, snapshot_version(record))
+        assert len(unjudged) <= 2 and record.carried.keys().isdisjoint(unjudged)
         replay = Replay(record, snapshot_version(record))
         assert len(replay.unjudged()) < len(replay.deltas) / 2
         assert (report["network"], report["hosts"]["count"]) == ("hosts", HOSTS)

@@ -101,7 +101,8 @@ def _pairs(of_ranks: list[list[Any]]) -> Iterator[tuple[int, Any, Any]]:
 
 
 def _few(sample: Values) -> Values:
-    return sample[:: max(1, len(sample) // WATCHED_VALUES)].copy()
+    few: Values = sample[:: max(1, len(sample) // WATCHED_VALUES)].copy()
+    return few
 
 
 def _sample_of(tensor: ModelTensor) -> Values:
