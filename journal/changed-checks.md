@@ -588,7 +588,7 @@ One also needs `leaving={lima}`, since it renders the chart with no cluster to l
 | Check | What changed | State |
 |---|---|---|
 | A cap holds at any pace | Its first update went from 1 s to 2 s, so that no later one claims a longer time | Weaker. The old start is an expected failure |
-| A wrong rate in an outage | The peers now return first, and any limited receipt passes | Weaker, and renamed. A site that returns alone is an expected failure |
+| A wrong rate in an outage | The peers now return first, and any limited receipt passes | Weaker, and renamed. A site that returns alone is an expected failure, but only in a unit test |
 | Two outside scripts with a noisy site | Their noise is even, which [is no longer quarantined](sign-trials.md) | They fail as written. Copies with uneven noise pass, but aren't as strict |
 | An outside script on a backup's sites | Its rig now runs `init --from-backup` before it edits the cluster file | As strict, by a second reader |
 
@@ -596,5 +596,5 @@ One also needs `leaving={lima}`, since it renders the chart with no cluster to l
 
 | Test | Why it failed once | Now |
 |---|---|---|
-| A run on six hosts | The marks had to judge every delta. One held only the update of a site that the test killed before its receipt, so no record says what it should hold | Every delta with a receipt must be judged. At most two may have none, one for each kill of sites. That is looser by those two |
+| A run on six hosts | The marks had to judge every delta. One held only the update of a site that the test killed before its receipt, so no record says what it should hold | Every delta with a receipt must be judged. One may have none, and it must be of that site's region, in its hub's first incarnation. That is looser by one delta. A first form allowed two anywhere, and a second reader refused it |
 | A drain fails while a hub out of its reach has work | It lowered the budgets while a version was on its way. By the hubs' logs, the drain then likely named a hub that lacked that version, and not the one out of reach | It drains before it lowers the budgets, and resumes. The check is unchanged |

@@ -173,9 +173,10 @@ class TestARun:
         notes = [note for note in report["unchecked"] if not note.startswith(counted)]
         assert not [note for note in notes if note.startswith(("P2", "P8"))]
         record = Record.load(RunFolder(packs.parent / "merged"))
-        # Each of the two kills of sites may leave one delta that no receipt names.
+        # The site that is killed may leave one delta that no receipt names, in oslo's first life.
         unjudged = marks.unjudged(record, snapshot_version(record))
-        assert len(unjudged) <= 2 and record.carried.keys().isdisjoint(unjudged)
+        assert len(unjudged) <= 1 and record.carried.keys().isdisjoint(unjudged)
+        assert all(delta.startswith("0/1/") for delta in unjudged)
         replay = Replay(record, snapshot_version(record))
         assert len(replay.unjudged()) < len(replay.deltas) / 2
         assert (report["network"], report["hosts"]["count"]) == ("hosts", HOSTS)
