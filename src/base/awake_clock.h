@@ -3,7 +3,6 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
 #include <utility>
 
 #include "base/time.h"
@@ -20,23 +19,18 @@ class AwakeClock {
       : longest_step_(longest_step), advanced_at_(now) {}
 
   void Advance(Instant now) {
-    const Duration step = now - std::exchange(advanced_at_, now);
-    awake_ += std::min(step, longest_step_);
-    if (step > longest_step_) woke_at_ = awake_;
+    awake_ += std::min<Duration>(now - std::exchange(advanced_at_, now), longest_step_);
   }
   // The time since the last call doesn't count at all.
   void Skip(Instant now) { advanced_at_ = now; }
 
   // From zero.
   [[nodiscard]] Duration now() const { return awake_; }
-  // Whether messages that came during a pause may still be unread.
-  [[nodiscard]] bool just_woke() const { return woke_at_ && awake_ - *woke_at_ < longest_step_; }
 
  private:
   Duration longest_step_;
   Instant advanced_at_;
   Duration awake_{};
-  std::optional<Duration> woke_at_;
 };
 
 }  // namespace headwater
