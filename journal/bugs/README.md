@@ -36,6 +36,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A busy rank handed nothing in if an optimizer had sat out the last step](busy-rank-mid-step.md)
 - [A last edit went into the model for only one rank's values](busy-rank-sends-half-an-edit.md)
 - [The Trainer's callback ignored `unit`](callback-ignores-unit.md)
+- [A site at half of its cap lost the tokens of an outage](cap-eats-an-outage.md)
 - [A cap let too much through, and could outlast `uncap`](caps-are-inexact.md)
 - [A cast after `join` cancelled the others' work](cast-after-join.md)
 - [`catch_up` can take back the loop's own cut of the rate (open)](catch-up-undoes-a-cut.md)
@@ -50,6 +51,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The simulator called a true verdict false](checker-misses-a-last-entry.md)
 - [A distributed checkpoint's load was undone in a new run](checkpoint-load-in-new-run.md)
 - [A checkpoint starved a thin hub's sketch for good](checkpoint-starves-sketch.md)
+- [Under `outer_rate` alone, an export held steps that nobody had made](closing-adds-steps-that-nobody-made.md)
 - [Closing on the prediction exported a worse model than the sites had (partly open)](closing-amplifies-last-noise.md)
 - [A closing version applied a residual of any age as fresh](closing-applies-ancient-work.md)
 - [A run that went on applied its closing version again](closing-delta-counts-twice.md)
@@ -107,6 +109,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An empty disk cleared an old one of doubt](empty-disk-vouches-for-old.md)
 - [A machine with an empty disk was ready at once](empty-machine-is-ready.md)
 - [One site's empty reads barred good files for all sites, for good](empty-reads-bar-files.md)
+- [A stream that had ended passed for one that the loop had left](ended-stream-passes-for-a-left-one.md)
 - [The evaluator joined held-out rows into longer ones](evaluator-glues-rows.md)
 - [A program that trained in a daemon thread crashed at its end](exit-beside-daemon-thread.md)
 - [A program crashed at its exit while another thread's `Join` dialed](exit-crashes-while-join-waits.md)
@@ -165,6 +168,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`give_back` in a loop that accumulates made repeats with no record](give-back-hides-repeats.md)
 - [A decay with another formula ruined the model, and nothing was refused](guessed-decay-ruins-the-run.md)
 - [Guessing loads at NumPy and C++ sites lost honest work (open)](guessed-loads.md)
+- [A head that had handed over waited a minute and exited with 1](handed-over-head-waits-a-minute.md)
 - [A machine that was stopped for service ended before its spare had the pins](handover-ends-before-pins.md)
 - [Spares take over when the operator stops many machines (partly open)](handovers-at-a-planned-stop.md)
 - [An optimizer that only measures from its first weights was refused](harmless-copies-are-refused.md)
@@ -210,6 +214,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An export held another model's frozen tensors](late-init-from.md)
 - [A region that joined a run from a backup late had lost its quarantines](late-region-loses-its-quarantines.md)
 - [Applied deltas of a small or late region were missing from the model](late-region-work-is-off.md)
+- [Heads handed over out of turn if their spares came up during the stop](late-spare-skips-the-turn.md)
 - [A busy stripe missed a site's bytes, and the site was removed as silent](late-tick-misses-a-sites-bytes.md)
 - [A late undo of a rewind kept the run's steps and tokens](late-undo-keeps-the-counts.md)
 - [A delayed `unpin` or `release` undid a later `pin` or `quarantine`](late-wish-undoes-a-later-one.md)
@@ -222,6 +227,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Open: a hub's memory and start grow with the ledger](ledger-grows-without-bound.md)
 - [A loop that left an iteration lost samples, or repeated them](left-iteration-loses-samples.md)
 - [A loader that the loop had left kept other sites waiting](left-loader-holds-the-pass.md)
+- [`backup` and `export` never ended at a hub that was left out for its old cluster file](left-out-hub-hangs-backups.md)
 - [A region that a new run left out kept its power there](left-out-region-keeps-its-power.md)
 - [A new run silently started from an earlier run's weights](leftover-first-weights.md)
 - [With two loaders, Lightning made unrecorded repeats, or left a done batch untrained](lightning-miscounts-two-loaders.md)
@@ -235,6 +241,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A step that was dropped for one rank's load still counted on the others](load-on-one-rank-drops-half-a-step.md)
 - [A load rewound an integer buffer that the loop kept](load-rewinds-an-integer.md)
 - [A NumPy or C++ site's load erased other sites' writes to buffers](load-rewinds-buffers.md)
+- [A NaN outlasted the reset in a local buffer, and in a parameter that was unfrozen later](local-buffer-stays-nan.md)
 - [A NaN in a local parameter outlasted the reset](local-parameter-stays-nan.md)
 - [`local=` couldn't name a parameter that had a master](local-parameter-with-master-is-refused.md)
 - [With little noise and long versions, the export is worse than one site's model (open)](long-versions-end-worse.md)
@@ -258,6 +265,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A hub refused the right cluster file after one start with a slip](mended-cluster-file-is-refused.md)
 - [While a shard was being mended, the hub said that a pinned version was gone](mended-version-is-called-gone.md)
 - [A merge overwrote what the library didn't have of a buffer](merge-overwrites-own-buffers.md)
+- [A wait merged between a forward and a backward pass](merge-under-an-open-graph.md)
 - [A dropped update was also reported as applied](merged-receipt-covers-dropped-update.md)
 - [Messages grew with the sets and bars until they stopped a site or the run](messages-grow-with-the-data.md)
 - [With 32 regions at the thinnest budget, messages overspent it](messages-overspend-the-floor.md)
@@ -270,6 +278,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A version of -1 was taken for the largest number](negative-version-is-huge.md)
 - [An `editing` block inside another stopped the job](nested-editing-stops-the-job.md)
 - [A change of addresses made every head give way to an empty spare](new-address-fences-every-head.md)
+- [A new epoch of Lightning passed for a loader that begins again](new-epoch-passes-for-a-cycle.md)
 - [A change to `channels_last` after `join` was refused as an edit](new-layout-is-refused.md)
 - [A new leader limited a region that the old one counted in full](new-leader-limits-sound-region.md)
 - [A replaced machine admitted holders whose revocation every machine had confirmed](new-machine-admits-revoked.md)
@@ -290,6 +299,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Under plain averaging a thin region never got a sketch](no-momentum-gets-no-sketch.md)
 - [A sound backup of 0.3.0 was refused as malformed](old-backup-with-hidden-file.md)
 - [A program of the last release loaded the new library, and crashed](old-binary-meets-new-library.md)
+- [A replaced head's disk hid a spare's newer copy from `verify --export`](old-disk-hides-a-newer-copy.md)
 - [An old disk that passes for current loses acknowledged versions (open)](old-disk-passes-for-current.md)
 - [An old drain came back by itself](old-drain-returns.md)
 - [A new head lacked old entries for over a minute](old-entries-come-last.md)
@@ -308,6 +318,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An honest jump of a run's only site was held back](only-site-cannot-jump.md)
 - [`leave` confirmed a site's only step, which it never sent](only-step-is-confirmed-unsent.md)
 - [A demotion that was open during two takeovers stopped the run for good (partly open)](open-change-undoes-takeovers.md)
+- [An open file held up the search for a bad sample in another set](open-file-holds-up-a-search.md)
 - [A step that an optimizer sat out took a later batch, or kept a pass from ending](open-step-takes-later-batches.md)
 - [An optimizer that sat out was counted as a step of its own](optimizer-sitting-out.md)
 - [With one optimizer for each task, several iterations count as one step (open)](optimizers-in-turn-count-as-one.md)
@@ -320,6 +331,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An outage's version raises the loss of a job at its noise floor (open)](outage-raises-a-settled-loss.md)
 - [A hub whitened by its own file, against the ledger's rule](outer-rate-counts-in-each-region.md)
 - [Overloaded hubs removed running sites as silent](overloaded-hub-removes-sites.md)
+- [A NumPy loop with its own copy of the weights erased other sites' work after a wait](own-copy-undoes-a-merge.md)
 - [A site's own count in a buffer was set back after its hub paused](own-count-falls-back.md)
 - [A count in a float buffer of one site was set back after an outage](own-count-is-set-back.md)
 - [A program with its own `proto/common.proto` aborted before `main`](own-proto-aborts-program.md)
@@ -355,6 +367,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Three crashes of one rank stopped its site for good](rank-crashes-stop-site.md)
 - [A rank's `Leave` blocked though its work was applied](rank-waits-out-its-leave.md)
 - [A site's ranks deadlocked after a restart](ranks-deadlock-after-restart.md)
+- [Ranks hung if only one of them kept a left loader's iterator](ranks-disagree-on-a-left-loader.md)
 - [An update was applied whose ranks held different steps](ranks-fold-different-steps.md)
 - [A site's ranks heard different fates](ranks-hear-different-fates.md)
 - [A site's ranks heard two different refusals of one update](ranks-hear-two-refusals.md)
@@ -473,14 +486,17 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A Trainer's second phase had a wrong rate](second-phase-has-wrong-rate.md)
 - [A second phase skipped as many steps as its checkpoint had made](second-phase-skips-steps.md)
 - [A batch that was skipped twice counted as trained](second-skip-counts-as-trained.md)
+- [The second update of a warm-up was now and then limited](second-update-of-a-warm-up-is-limited.md)
 - [On thin links, the second version took many times as long as any other](second-version-is-taken-for-an-outage.md)
 - [After FSDP2's usual load, a site sent only zeros](sharded-assign-loses-work.md)
 - [Under FSDP2, different experts with one name were taken for copies](sharded-experts-are-taken-for-copies.md)
 - [A loss that was a DTensor ended the step](sharded-loss.md)
 - [The shared credential admitted a revoked name](shared-credential-admits-revoked-name.md)
+- [A warm-up that all sites shared was limited after their hub's crash](shared-warm-up-is-limited.md)
 - [After a worker's restart, a region on a sketch was given an older version](shift-falls-behind-its-sketch.md)
 - [A short outage counts as ordinary late work (partly open)](short-outage-is-late-work.md)
 - [With `per_step`, a step of fewer batches made others done](short-step-loses-batches.md)
+- [Under `outer_rate` alone, a short version took the global weights back](short-version-takes-work-back.md)
 - [Two Trainers shared a set, but numbered its files differently (partly open)](shuffled-files-are-numbered-apart.md)
 - [Under release 5 of `datasets`, a Trainer on shuffled Parquet slept 5 s at each file](shuffled-parquet-sleeps.md)
 - [Trainers that shuffled one stream with different seeds didn't split it](shuffled-stream-is-not-shared.md)
@@ -508,6 +524,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [With slow disks no leader was elected](slow-disk-elects-no-leader.md)
 - [One site with a thin uplink stopped its region after a machine's restart](slow-donor-stops-the-region.md)
 - [After a hub's reboot, one site's slow uplink held up its region](slow-giver-stalls-region.md)
+- [On slow disks, stopping heads handed over out of turn](slow-heads-stop-out-of-turn.md)
 - [`Join` started over for ever on a slow link](slow-link-never-joins.md)
 - [Some recoveries were slow (partly explained)](slow-recoveries.md)
 - [Three hubs that caught up at once took over 30 s to rejoin](slow-rejoin-of-several-hubs.md)
@@ -571,6 +588,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`status` called a version good on too little evidence](summaries-vouch-for-versions.md)
 - [Sites wait for samples, or leases move for nothing (open)](supply-stalls.md)
 - [A rebooted survivor gave no backup (partly open)](survivor-gives-no-backup.md)
+- [Weights that were swapped in across `remain` counted as a load](swap-across-a-wait-is-a-load.md)
 - [Putting perturbed weights back with `load_state_dict` dropped the step](swap-back-drops-steps.md)
 - [A handover lost the running mean that `drain` had named](takeover-loses-running-mean.md)
 - [Three takeovers left a pinned version on no hub](takeovers-strand-a-pin.md)
@@ -602,17 +620,20 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A Trainer that had begun alone died at its first checkpoint](trainer-from-own-checkpoint.md)
 - [A Trainer died in a race at the run's start](trainer-meets-unit-mid-step.md)
 - [A Trainer made one more step after the run had ended](trainer-steps-after-the-end.md)
+- [A voter with the true history exited, and advised moving its disk away](true-voter-exits-as-outnumbered.md)
 - [Two classes had one name, and so one destructor](two-classes-of-one-name.md)
 - [Two exports to one folder both succeeded, and left no model](two-exports-empty-a-folder.md)
 - [A spare that couldn't hear its head ended the work of a region that doesn't vote](two-heads-starve-a-non-voter.md)
 - [Two replicas with spares could choose two histories](two-replicas-fork.md)
 - [Two sites that each read two sets wait for each other (open)](two-sets-deadlock.md)
+- [A Trainer with workers crashed on rows of uint16](uint16-rows-crash-a-trainer.md)
 - [A search for the rate, or a write to a few rows, can pass as work (open)](unannounced-changes-pass-as-work.md)
 - [The version that undoes a restore was deleted](undo-is-thinned.md)
 - [The version before a restore sometimes never got a digest](undo-version-has-no-digest.md)
 - [With a slow disk in a bare majority, the undo of a restore waited for minutes](undo-waits-for-a-slow-disk.md)
 - [A frozen layer could change unnoticed if the run had it in another type](unfrozen-layer-is-lost.md)
 - [A spare that couldn't hear its head stopped a bare majority](unheard-spare-stops-versions.md)
+- [A stream that was left to the Trainer made an empty set, and waited for a majority](unleased-stream-opens-a-set.md)
 - [With full disks, nothing said why `unpin` freed no room](unpin-frees-no-room.md)
 - [One bad sector in the newest backup stopped all later backups](unreadable-backup-stops-later-ones.md)
 - [Decay that a site doesn't report is amplified (open)](unreported-decay-is-amplified.md)
@@ -622,6 +643,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A frozen tensor that was cast up from fp16 was refused in a bf16 run](upcast-frozen-tensor-is-refused.md)
 - [The manual's upgrade installed the new commands before the drain](upgrade-cannot-drain.md)
 - [An upgraded run paid out the old release's closing version again](upgrade-repeats-closing.md)
+- [After an upgrade, a packed stream was no longer handed out](upgrade-takes-a-stream-from-the-run.md)
 - [An upgraded run's export said that it lacked tensors which no file needs (a contract)](upgraded-export-warns-of-buffers.md)
 - [A run from the first release never compared frozen weights](upgraded-run-admits-other-frozen.md)
 - [A site could be removed as silent in the middle of its upload](uploading-site-is-called-silent.md)
@@ -634,13 +656,14 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`verify --export` gave an old version if the disk lacked a chapter](verify-stops-at-a-missing-chapter.md)
 - [A drain closed a restored closing version again](version-is-closed-twice.md)
 - [After all hubs crashed, a version's digest could be all zeros](version-loses-its-digest.md)
+- [A voter without a spare stopped during another head's handover](voter-leaves-during-a-handover.md)
 - [`vouch` called a sound disk "empty, damaged or replaced"](vouch-calls-a-sound-disk-empty.md)
 - [`status` offered `vouch` for a disk that a spare had replaced](vouch-for-a-replaced-head.md)
 - [`vouch` took a copy that the hub's own machines knew to be old](vouch-takes-a-known-old-copy.md)
 - [A head that was vouched for could vote beside its spare](vouched-head-forks-history.md)
 - [After a wait for samples, `leave` confirmed an edit that it hadn't sent](wait-for-samples-loses-last-edit.md)
-- [A site that waited for samples trains on from old weights (open)](wait-for-samples-makes-work-stale.md)
 - [A site that had waited for samples trained on from old weights (open for NumPy)](wait-is-half-a-step.md)
+- [A head that waited for its turn lost its majority, and its work](waiting-head-loses-its-work.md)
 - [Each wait for samples skipped a step of the schedule](waits-skip-schedule-steps.md)
 - [After a warm restart of the learning rate, every update was refused](warm-restart-is-refused.md)
 - [Newcomers that warmed up got the run's first site limited](warm-up-limits-first-site.md)
@@ -663,4 +686,5 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [After one NaN, a ZeRO site never contributed again](zero-optimizer-stays-nan.md)
 - [Under ZeRO, every step was also taken for a skip](zero-steps-pass-for-skips.md)
 - [ZeRO-3's frozen parameters were left out of the run](zero3-hides-frozen-parameters.md)
+- [`zip` of two sets had the second set's last batches taken back, though they were trained](zip-takes-back-trained-batches.md)
 - [A loop that zipped two sets ended while another site held the pass's samples](zipped-loop-ends-before-the-pass.md)

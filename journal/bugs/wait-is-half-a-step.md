@@ -2,7 +2,7 @@
 
 **Found by** an independent test that recorded a run, and one of the clients.
 
-**How it showed.** A site waited at the end of a set while the run made 120 versions. Its next update was refused as stale. A site that was revoked during a wait never said so.
+**How it showed.** A site waited at the end of a set while the run made 120 versions. Its next update was refused as stale. After shorter waits, updates kept 0.19 to 0.5 of their work, and their samples counted as done. A site that was revoked during a wait never said so.
 
 **Cause.** A wait only sealed or reset. It didn't merge, and only a step looked at a refusal.
 
