@@ -165,7 +165,7 @@ About 70 drawn runs of the clients and 75 of the operator's commands lost nothin
 - In four drawn runs, a stop with no drain and then `restripe` left a kept version that no hub had. A short script didn't show it. By the code, two such versions hold up new kept ones for up to 384 versions.
 - A far operator's `pin` may starve if the pins change faster than a round trip. `step(0)` moves a lone NumPy site's schedule.
 - A stream with 5 bad files among 16 once also failed two sound ones. A site exits with 1 if a bad sample's last try is its last update.
-- `init --from` refuses six kinds of transformers model, among them `marian` and `nomic_bert`. Uploads to a bucket, real systemd and real pods got no test from outside.
+- Uploads to a bucket, real systemd and real pods got no test from outside.
 - A spare may overwrite a copy that 0.3.0 made of another history.
 - A NumPy site that is reset during a wait for samples writes to its arrays, which a loop with its own copy would undo.
 - A restore may keep the old rule's `outage`. A checkpoint's fetch of over 10 s may let a new site join at an old version.

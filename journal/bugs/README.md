@@ -358,6 +358,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A site that adds noise for privacy was quarantined](privacy-noise-is-quarantined.md)
 - [SAM with gradient accumulation is stopped as training with no optimizer, now only in 16 bits](probes-are-taken-for-training.md)
 - [After `leave`, `site.progress` lacked steps that it had confirmed](progress-is-stale-after-leave.md)
+- [A few models can't start from their own published files (open)](published-files-are-refused.md)
 - [A site that joins just after another has left got older buffers](quick-join-gets-old-buffers.md)
 - [A quick site among slow ones was held as if it ended an outage](quick-site-is-held.md)
 - [A quick site among slow ones got no work in](quick-site-is-never-called.md)

@@ -1,18 +1,22 @@
 """Models as they are published go into a run, and come out of it."""
 
 import json
+from contextlib import nullcontext
 
 import headwater
 import pytest
 import torch
 from headwater.huggingface import HeadwaterCallback
+from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun
 from loops import EXACT, RATE, Climber, make_model
 from safetensors.torch import load_file, load_model, save_file
 from torch import nn
 from transformers import (
     AutoConfig,
+    AutoModel,
     AutoModelForCausalLM,
+    AutoModelForSeq2SeqLM,
     GPT2Config,
     GPT2LMHeadModel,
     GPT2Model,
@@ -188,3 +192,24 @@ def test_an_export_keeps_fp32_if_any_site_has_it_unless_a_type_is_chosen(run):
     for name, dtype in {"bf16": torch.bfloat16, "fp16": torch.float16}.items():
         found = load_file(run.export(options=["--dtype", name]))["w"]
         torch.testing.assert_close(found, weights.to(dtype), rtol=0, atol=0)
+
+
+MARIAN = {"d_model": 16, "pad_token_id": 0, "decoder_start_token_id": 0}
+MARIAN |= {f"{half}_layers": 1 for half in ("encoder", "decoder")}
+NOMIC = {"hidden_size": 24, "num_hidden_layers": 1, "intermediate_size": 32}
+
+
+@pytest.mark.parametrize("kind", ["marian", "nomic_bert"])
+@pytest.mark.parametrize("is_adapted", [True, False])
+def test_a_model_whose_files_lack_or_join_parameters_starts_a_run(tmp_path, kind, is_adapted):
+    auto, sizes = (AutoModelForSeq2SeqLM, MARIAN) if kind == "marian" else (AutoModel, NOMIC)
+    first = auto.from_config(AutoConfig.for_model(kind, vocab_size=64, **sizes))
+    first.save_pretrained(tmp_path / "in", save_original_format=not is_adapted)
+    published, model = (auto.from_pretrained(tmp_path / "in") for _ in range(2))
+    for name, each in model.named_parameters():
+        each.requires_grad_(not (is_adapted and "embed_positions" in name))
+    refusal = known_bug("each trained tensor needs its own in the files", headwater.RefusedError)
+    with LocalRun(tmp_path / "run", EXACT, tmp_path / "in", regions=["north"]) as run:
+        with nullcontext() if is_adapted else refusal:
+            join(run, model).site.leave()
+        assert_same(model, published)
