@@ -162,7 +162,6 @@ About 70 drawn runs of the clients and 75 of the operator's commands lost nothin
 
 **Leads that nobody has tried:**
 
-- In four drawn runs, a stop with no drain and then `restripe` left a kept version that no hub had. A short script didn't show it. By the code, two such versions hold up new kept ones for up to 384 versions.
 - A far operator's `pin` may starve if the pins change faster than a round trip. `step(0)` moves a lone NumPy site's schedule.
 - A stream with 5 bad files among 16 once also failed two sound ones. A site exits with 1 if a bad sample's last try is its last update.
 - Uploads to a bucket, real systemd and real pods got no test from outside.

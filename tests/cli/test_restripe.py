@@ -148,6 +148,41 @@ def test_a_recent_version_can_be_read_after_a_restripe(tmp_path):
             assert call(*export).returncode == 0
 
 
+def test_kept_versions_that_are_still_in_the_steps_outlast_a_restripe(tmp_path):
+    settings = "beat = 0.1\ncheckpoint_every = 1000\nouter_momentum = 0.5"
+    with Hubs(tmp_path, settings, stripes=2) as hubs:
+        hubs.begin("north")
+        hubs.stop("oslo")
+        output("drain", hubs.folder)
+        eventually(lambda: all(holds_history(hubs, region) for region in REGIONS))
+        [mean] = (one["version"] for one in objects("history", hubs.folder)[0]["kept"])
+        pinned = mean - 1
+        digests = {version: digest_of(hubs, version, "north") for version in (mean, pinned)}
+        names = [checkpoint_name(hubs, version) for version in digests]
+        stop_all(hubs)
+        # As when a stop comes before a stripe has written its parts, and so has all its steps.
+        slow = {region: disks(hubs, region)[-1] for region in REGIONS}
+        for region, disk in slow.items():
+            shutil.copytree(disk, tmp_path / "early" / region)
+            (tmp_path / "early" / region / names[0]).unlink()
+        hubs.serve_all()
+        output("pin", hubs.folder, pinned, "--timeout-s=60")
+        eventually(lambda: all(holds_history(hubs, region) for region in REGIONS))
+        stop_all(hubs)
+        set_stripes(hubs, 3)
+        for region, disk in slow.items():
+            shutil.rmtree(disk / "payloads")
+            (tmp_path / "early" / region / "payloads").rename(disk / "payloads")
+            output(*restripe(hubs, region))
+            take_new_disks(hubs, region)
+            assert all((new / name).exists() for new in disks(hubs, region) for name in names)
+
+        hubs.serve_all()
+        eventually(lambda: all(holds_history(hubs, region) for region in REGIONS))
+        assert {version: digest_of(hubs, version, "west") for version in digests} == digests
+        output("restore", hubs.folder, mean)
+
+
 SETTINGS = "beat = 0.1\ncheckpoint_every = 3\nhistory = 1"
 
 

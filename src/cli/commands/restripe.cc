@@ -3,7 +3,8 @@
 // Shards, checkpoints and versions' digests don't depend on the number of stripes, so new disks
 // need only the same ledger and the same shards, dealt otherwise. Steps do depend on it, by the
 // digests of their parts in the ledger. So they are left behind, and the newest version becomes a
-// checkpoint, unless it is a restore: then it has one.
+// checkpoint, unless it is a restore: then it has one. So does a kept version whose checkpoint the
+// hub had yet to write.
 //
 // A hub that stopped in the midst of a version may hold bytes that the run needs, and that no new
 // disk could. So it is copied only once another hub's new disks have come at least as far.
@@ -141,21 +142,46 @@ Status ReadLedger(const ClusterFolder& cluster, const Path& out, OldHub& hub) {
   return {};
 }
 
-// The checkpoints before the newest version. A kept one may be left out only if the disks never
-// held it, and no operator has asked for it.
-Result<Checkpoints> FindCheckpoints(const OldHub& hub) {
+// The versions before the newest that the new disks get.
+struct Older {
+  std::map<std::uint64_t, CheckpointParts> checkpoints;
+  std::map<std::uint64_t, std::vector<StripeReplay>> replays;  // One for each old stripe.
+};
+
+// Empty unless some disk of each stripe rebuilds the version.
+std::vector<StripeReplay> ReplaysOf(const std::vector<const StoppedDisk*>& disks,
+                                    const Ledger& ledger, std::uint64_t version) {
+  std::vector<StripeReplay> replays;
+  for (StripeId stripe = 0; stripe < disks.front()->owner.stripes; ++stripe) {
+    for (const StoppedDisk* disk : disks) {
+      if (disk->owner.stripe != stripe || replays.size() > stripe) continue;
+      if (const StripeReplay replay(*disk, ledger); replay.Rebuilds(version))
+        replays.push_back(replay.Until(version));
+    }
+    if (replays.size() == stripe) return {};
+  }
+  return replays;
+}
+
+// A kept one may be left out only if the disks can't make it, and no operator has asked for it.
+Result<Older> FindOlder(const OldHub& hub) {
   std::vector<const StoppedDisk*> disks;
   for (const auto* stores : {&hub.stripes, &hub.replaced}) {
     for (const FoundStore& store : *stores) disks.push_back(&store.disk);
   }
-  Checkpoints found = ListCheckpoints(disks, hub.ledger);
+  const Checkpoints found = ListCheckpoints(disks, hub.ledger);
   const LedgerTip& tip = hub.ledger.tip();
-  found.whole.erase(tip.versions - 1);
+  Older older{.checkpoints = found.whole};
+  older.checkpoints.erase(tip.versions - 1);
   constexpr const char* kRemedy =
       "serve the run with the old cluster file, until `headwater history --region` shows that this "
       "hub has fetched it";
   for (const auto& [version, kept] : *tip.kept) {
     if (version + 1 == tip.versions || found.whole.contains(version)) continue;
+    if (auto replays = ReplaysOf(disks, hub.ledger, version); !replays.empty()) {
+      older.replays.emplace(version, std::move(replays));
+      continue;
+    }
     if (found.damaged.contains(version)) {
       return Refused(fmt::format(
           "kept version {} is damaged on these disks; {}. If no hub can mend it, delete the files "
@@ -169,7 +195,7 @@ Result<Checkpoints> FindCheckpoints(const OldHub& hub) {
     fmt::print(stderr, "these disks lack kept version {}; the hub will fetch it from another\n",
                version);
   }
-  return found;
+  return older;
 }
 
 // The stores of a hub's new stripes.
@@ -228,33 +254,41 @@ Status CheckDigest(const Ledger& ledger, const Version& version) {
       fmt::format("these disks give another version {} than the ledger names", version.number)};
 }
 
-// One old stripe's vectors are in memory at a time. Empty if the hub is to fetch it.
-Result<std::optional<Version>> CopyNewest(const OldHub& old, NewHub& hub) {
-  const std::uint64_t newest = old.ledger.version().value();
-  for (const FoundStore& store : old.stripes) {
-    if (StripeReplay(store.disk, old.ledger).versions().end() == newest + 1) continue;
-    if (old.entries_elsewhere >= old.ledger.size()) return std::optional<Version>();
-    return NotAtRest(fmt::format("{} can't rebuild version {}", store.folder.string(), newest));
-  }
-  const bool is_restore = old.ledger.tip().restored_at == newest;
+// `replays` end with that version. One old stripe's vectors are in memory at a time.
+Result<Version> CopyReplayed(const Ledger& ledger, std::uint64_t number,
+                             const std::vector<StripeReplay>& replays, NewHub& hub) {
+  const bool is_restore = ledger.tip().restored_at == number;
   std::vector<Digest> digests;
-  for (const FoundStore& store : old.stripes) {
-    const StripeReplay replay(store.disk, old.ledger);
+  for (const StripeReplay& replay : replays) {
     Status written;
     HW_TRY(replay.Run([&](const GlobalModel& model) {
-      if (model.version().value().number != newest) return;
+      if (model.version().value().number != number) return;
       for (std::uint32_t shard = 0; written.ok() && shard < model.layout()->shards(); ++shard) {
         if (!is_restore)
-          written = hub.Put(newest, digests.size(), *model.CopyShard(shard, Vectors::kBoth));
+          written = hub.Put(number, digests.size(), *model.CopyShard(shard, Vectors::kBoth));
         digests.push_back(model.shard_digests()[shard]);
       }
     }));
     HW_TRY(written);
   }
-  const Version version{newest, DigestOfParts(digests)};
-  HW_TRY(CheckDigest(old.ledger, version));
-  if (!is_restore) HW_TRY(hub.Seal(newest));
-  return std::optional(version);
+  const Version version{number, DigestOfParts(digests)};
+  HW_TRY(CheckDigest(ledger, version));
+  if (!is_restore) HW_TRY(hub.Seal(number));
+  return version;
+}
+
+// Empty if the hub is to fetch it.
+Result<std::optional<Version>> CopyNewest(const OldHub& old, NewHub& hub) {
+  const std::uint64_t newest = old.ledger.version().value();
+  std::vector<StripeReplay> replays;
+  for (const FoundStore& store : old.stripes) {
+    if (replays.emplace_back(store.disk, old.ledger).versions().end() == newest + 1) continue;
+    if (old.entries_elsewhere >= old.ledger.size()) return std::optional<Version>();
+    return NotAtRest(fmt::format("{} can't rebuild version {}", store.folder.string(), newest));
+  }
+  const Result<Version> version = CopyReplayed(old.ledger, newest, replays, hub);
+  HW_TRY(version);
+  return std::optional(*version);
 }
 
 Status CopyCheckpoint(const Ledger& ledger, std::uint64_t version, const CheckpointParts& parts,
@@ -273,7 +307,7 @@ Status CopyCheckpoint(const Ledger& ledger, std::uint64_t version, const Checkpo
 }
 
 Result<std::optional<Version>> WriteDisks(const ClusterFolder& cluster, RegionId region,
-                                          const OldHub& old, const Checkpoints& checkpoints,
+                                          const OldHub& old, const Older& older,
                                           const Path& folder) {
   DiskOwner owner = old.head().owner;
   owner.stripes = cluster.config.stripes;
@@ -289,8 +323,10 @@ Result<std::optional<Version>> WriteDisks(const ClusterFolder& cluster, RegionId
   }
   auto version = CopyNewest(old, hub);
   HW_TRY(version);
-  for (const auto& [number, parts] : checkpoints.whole)
+  for (const auto& [number, parts] : older.checkpoints)
     HW_TRY(CopyCheckpoint(old.ledger, number, parts, hub));
+  for (const auto& [number, replays] : older.replays)
+    HW_TRY(CopyReplayed(old.ledger, number, replays, hub));
   HW_TRY(hub.WriteJournal(old.manifests, old.head().contents));
   return version;
 }
@@ -317,8 +353,8 @@ Status RunRestripe(const Arguments& arguments) {
   const Path out = arguments.out;
   HW_TRY(ReadLedger(*cluster, out, old));
   HW_TRY(old.ledger.layout()->FitsStripes(wanted));
-  const auto checkpoints = FindCheckpoints(old);
-  HW_TRY(checkpoints);
+  const auto older = FindOlder(old);
+  HW_TRY(older);
   for (MachineId machine = 0; machine < wanted; ++machine) {
     const Path disk = out / cluster->MachineName(*region, machine);
     if (Exists(disk)) return Refused(disk.string() + " exists; give --out a new folder");
@@ -328,7 +364,7 @@ Status RunRestripe(const Arguments& arguments) {
   const Path partial = out / fmt::format(".{}.partial", owner.region);
   std::error_code ignored;
   std::filesystem::remove_all(partial, ignored);
-  const auto version = WriteDisks(*cluster, *region, old, *checkpoints, partial);
+  const auto version = WriteDisks(*cluster, *region, old, *older, partial);
   for (MachineId machine = 0; version.ok() && machine < wanted; ++machine) {
     const std::string name = cluster->MachineName(*region, machine);
     HW_TRY(FileSystem::Real().Rename(partial / name, out / name));
