@@ -104,7 +104,7 @@ def test_a_command_that_would_change_nothing_fails(tmp_path):
     init(tmp_path)
     output("issue", tmp_path, "--region=north", "--site=oslo")
     output("add-region", tmp_path, "--region=south", "--budget-mbit-s=5")
-    output("remove-region", tmp_path, "--region=south")
+    output("remove-region", tmp_path, "--region=south", "--has-no-vote")
     before = {file: file.read_bytes() for file in tmp_path.rglob("*") if file.is_file()}
     for words, cause in (
         (["revoke", "--region=north", "--site=olso"], "nothing was revoked"),

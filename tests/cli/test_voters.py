@@ -3,7 +3,7 @@
 import shutil
 import time
 
-from command import BIN, REGIONS, eventually, objects, output, refusal
+from command import BIN, REGIONS, call, eventually, objects, output, refusal
 from hubs import Hubs, SharingHubs
 
 
@@ -137,3 +137,21 @@ def test_a_leader_whose_file_lacks_a_region_gives_way(tmp_path):
             eventually(lambda: hubs.status("west").get("leader"))
         eventually(lambda: hubs.status("north").get("leader") in ("north", "east"))
         hubs.advance("south")
+
+
+def test_a_stopped_run_keeps_a_promoted_voter_unless_the_operator_insists(tmp_path):
+    regions = [*REGIONS, "south"]
+    with SharingHubs(tmp_path, "beat = 0.2", regions=regions, non_voters=["south"]) as hubs:
+        hubs.begin("north")
+        output("promote", hubs.folder, "--region=south", "--timeout-s=60")
+        hubs.advance("north")
+        remove = "remove-region", hubs.folder, "--region=south"
+        assert "votes; run" in refusal(*remove, "--has-no-vote")
+        hubs.kill(*hubs.processes)
+        before = (hubs.folder / "cluster.toml").read_text()
+        assert "can't tell whether" in refusal(*remove)
+        assert (hubs.folder / "cluster.toml").read_text() == before
+
+        output(*remove, "--has-no-vote")
+        hubs.serve("north")
+        eventually(lambda: "the cluster file removes it" in call("status", hubs.folder).stdout)

@@ -34,7 +34,7 @@ def test_hubs_get_what_commands_wrote_into_the_cluster_file(tmp_path):
     output("cap", tmp_path, "--region=north", "--site=oslo.1", "--tokens-s=5000000")
     for name in ("Sao_Paulo", "lima"):
         output("add-region", tmp_path, "--region", name, "--budget-mbit-s=7.5")
-    output("remove-region", tmp_path, "--region=lima")
+    output("remove-region", tmp_path, "--region=lima", "--has-no-vote")
     written = tomllib.loads(file.read_text())["region"]
 
     found = render(f"--set-file=cluster={file}")

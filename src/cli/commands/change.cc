@@ -26,6 +26,7 @@ struct Arguments {
   double tokens_s = 0;
   std::optional<int> first_port;
   std::uint32_t spares = 0;
+  bool has_no_vote = false;
 };
 
 // A cluster file, held against other edits.
@@ -173,33 +174,30 @@ Status RunAddRegion(const Arguments& arguments) {
   return {};
 }
 
-// With no hub to ask, it goes by the file. A hub that runs refuses a file that removes a voter.
-Status CheckHasNoVote(const ClusterFolder& cluster, RegionId id) {
-  const RegionConfig& region = cluster.config.regions[id];
+bool AnyHubHasALedger(const ClusterFolder& cluster, const std::vector<RegionId>& regions) {
+  const std::optional<proto::Picture> picture =
+      HubFinder(cluster, regions, kAskHubsFor).Look(proto::Look::TROUBLED_SITES, /*once=*/true);
+  const auto has_ledger = [](const auto& each) { return each.hub().ledger_size() > 0; };
+  return picture && std::ranges::any_of(picture->regions(), has_ledger);
+}
+
+// Only the ledger knows who votes. The operator's word counts only if no hub can be asked.
+Status CheckHasNoVote(const ClusterFolder& cluster, RegionId id, bool operator_says_so) {
+  const std::string& name = cluster.config.regions[id].name;
   const auto all = cluster.Select("");
   HW_TRY(all);
-  const std::optional<proto::Picture> picture =
-      HubFinder(cluster, *all, kAskHubsFor).Look(proto::Look::TROUBLED_SITES, /*once=*/true);
-  const auto has_ledger = [](const auto& each) { return each.hub().ledger_size() > 0; };
-  const bool known = picture && std::ranges::any_of(picture->regions(), has_ledger);
-  const Result<Voters> voters =
-      known ? AnyHub(cluster, "", kAskHubsFor).AskVoters() : cluster.config.voters();
+  if (operator_says_so && !AnyHubHasALedger(cluster, *all)) return {};
+  const Result<Voters> voters = AnyHub(cluster, "", kAskHubsFor).AskVoters();
   if (!voters.ok()) {
-    return Error{voters.error().code, fmt::format("can't tell whether region {:?} votes: {}",
-                                                  region.name, voters.error().message)};
+    return Error{voters.error().code,
+                 fmt::format("can't tell whether region {:?} votes: {}. A majority must answer. If "
+                             "no hub can, and you have seen in `headwater status` that the region "
+                             "has no vote, pass --has-no-vote",
+                             name, voters.error().message)};
   }
-  if (!voters->has(id)) {
-    if (known) return {};
-    fmt::print(
-        stderr,
-        "warning: no hub answers. If {} was promoted, demote it before any hub gets this file\n",
-        region.name);
-    return {};
-  }
-  return Error{
-      ErrorCode::kRefused,
-      fmt::format("region {:?} votes{}; run `headwater demote` for it first", region.name,
-                  known ? "" : " by the cluster file, and no hub answers to say otherwise")};
+  if (!voters->has(id)) return {};
+  return Error{ErrorCode::kRefused,
+               fmt::format("region {:?} votes; run `headwater demote` for it first", name)};
 }
 
 Status RunRemoveRegion(const Arguments& arguments) {
@@ -207,7 +205,7 @@ Status RunRemoveRegion(const Arguments& arguments) {
   HW_TRY(edit);
   const auto region = edit->cluster().FindMember(arguments.region);
   HW_TRY(region);
-  HW_TRY(CheckHasNoVote(edit->cluster(), *region));
+  HW_TRY(CheckHasNoVote(edit->cluster(), *region, arguments.has_no_vote));
   edit->Set(*region, "removed", "true");
   HW_TRY(edit->Save("all hubs' machines, those of " + arguments.region + " first"));
   fmt::print(
@@ -257,6 +255,7 @@ void AddChanges(CommandLine& line) {
                "my-run --region south");
   remove.AddFolder(removed.dir);
   remove.Add("--region", &removed.region, "The region").Required();
+  remove.Add("--has-no-vote", &removed.has_no_vote, "Take your word for that, if no hub answers");
 }
 
 }  // namespace headwater
