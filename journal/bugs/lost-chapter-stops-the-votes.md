@@ -21,7 +21,12 @@ A test of the operator's tools suspected that one flipped bit on the last hub's 
 | The bit is in | `verify --export` and `export --allow-old` | `backup --allow-old` |
 |---|---|---|
 | The snapshot | The newest version | The newest version |
-| A chapter | The newest version | Fails, as it adds up every entry |
+| A chapter | The newest version | Failed, as it added up every entry |
 | An entry after the snapshot | Version 1,184, from before that entry | The same |
 
-`test_the_last_hub_gives_its_model_despite_a_damaged_old_entry` is expected to fail for the backup. Left to try: take the sites' totals from the hub's snapshot.
+**Fix for the backup.** If it can't read an entry, the command asks for the hub's snapshot, takes the totals, quarantines and voters from that, and reads on. A sound ledger is read as before.
+Passing over the entry was turned down: later tallies build on earlier ones, so tokens would go to the wrong sites.
+`test_the_last_hub_gives_its_model_and_a_backup_despite_damaged_old_entries` was expected to fail. It now wants the same record, byte for byte, as from the sound disk, also with the whole chapter deleted.
+The cost is one more question in the readers' protocol.
+
+A snapshot can't give the totals of a version before it, or those of a run from before tallies. Such a backup still fails, as does `members`.

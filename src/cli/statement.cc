@@ -1,6 +1,7 @@
 #include "cli/statement.h"
 
 #include "base/try.h"
+#include "cli/hub_snapshot.h"
 #include "net/identity.h"
 
 namespace headwater {
@@ -64,6 +65,31 @@ Status Statement::ReadOn(HubChannel& hub, std::uint64_t last) {
   return {};
 }
 
+Status Statement::ReadOrSkipTo(HubChannel& hub, std::uint64_t last) {
+  Status read = ReadOn(hub, last);
+  if (read.ok()) return read;
+  const std::optional<Ledger> ledger = AskSnapshot(hub);
+  if (!ledger || ledger->size() <= entries_ || ledger->size() > last || !ledger->version())
+    return read;
+  const Result<proto::Manifest> first = ledger->Read(ledger->IndexOf(0));
+  // Entries without a time may have no tallies either, and a snapshot lacks such work.
+  if (!first.ok() || first->time_s() == 0) return read;
+
+  *this = Statement();
+  Take(*first);
+  for (const auto& [id, standing] : ledger->tip().standings) {
+    heirs_.insert(id);
+    OfRegion& region = regions_[id] = {.books = ledger->books(id)};
+    for (const std::string& name : region.books.names())
+      region.sites.emplace(region.sites.size(), region.books.AccountOf(name));
+  }
+  quarantines_ = ledger->quarantines();
+  seating_ = ledger->seating();
+  entries_ = ledger->size();
+  time_s_ = ledger->at(entries_).time_s();
+  return ReadOn(hub, last);
+}
+
 void Statement::Take(const proto::Manifest& manifest) {
   const bool counts =
       std::cmp_greater_equal(manifest.time_s(), since_) && std::cmp_less(manifest.time_s(), until_);
@@ -75,7 +101,7 @@ void Statement::Take(const proto::Manifest& manifest) {
   }
   for (const proto::Judgement& judgement : manifest.judgements()) {
     OfRegion& region = regions_[judgement.delta().region()];
-    const std::vector<TallyReader::Row> rows = region.reader.Read(judgement);
+    const std::vector<TallyReader::Row> rows = region.books.Take(judgement);
     if (!counts) continue;
     for (const TallyReader::Row& row : rows) region.sites[row.site].Add(row, judgement.applied());
     if (!judgement.has_tally()) {
@@ -132,7 +158,7 @@ std::vector<Json> Statement::Lines(const ClusterConfig& config) const {
   for (const auto& [id, region] : regions_) {
     const std::size_t first = lines.size();
     for (const auto& [site, account] : region.sites) {
-      const std::string name = site == kUnnamed ? "" : region.reader.names()[site];
+      const std::string name = site == kUnnamed ? "" : region.books.names()[site];
       lines.push_back(LineOf(NameOf(config, id), site == kUnnamed ? Json() : Json(name), account,
                              region.hub_restarts));
     }

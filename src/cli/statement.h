@@ -22,6 +22,9 @@ class Statement {
 
   // Takes the entries that it hasn't had, up to the index `last` or the ledger's end.
   Status ReadOn(HubChannel& hub, std::uint64_t last = UINT64_MAX);
+  // The same, but goes by the hub's snapshot for older entries that it can't read. That has only
+  // totals and counts no restarts, so it is for a backup.
+  Status ReadOrSkipTo(HubChannel& hub, std::uint64_t last);
   [[nodiscard]] std::uint64_t entries() const { return entries_; }
 
   // Fails if the period ends within a run that this one goes on from.
@@ -41,7 +44,7 @@ class Statement {
   // Stands for all sites in the entries of releases that recorded only regions.
   static constexpr std::size_t kUnnamed = SIZE_MAX;
   struct OfRegion {
-    TallyReader reader;
+    Books books;
     std::map<std::size_t, Account> sites;
     std::uint64_t hub_restarts = 0;
   };

@@ -483,6 +483,17 @@ class RunningHead final : private HubView, public StripeHost {
     });
   }
 
+  Result<proto::Answer::Snapshot> Snapshot(Disk disk) override {
+    return Ask([this, disk]() -> Result<proto::Answer::Snapshot> {
+      if (!recovered() && !Serves(disk)) return NotReady();
+      const LedgerSnapshot& newest = head_->agreement().ledger().snapshot();
+      proto::Answer::Snapshot snapshot;
+      snapshot.set_index(newest.index);
+      snapshot.set_bytes(newest.bytes);
+      return snapshot;
+    });
+  }
+
   Result<proto::LedgerFindings> Find(const proto::LedgerQuery& query, Disk disk) override {
     return Ask([this, query, disk]() -> Result<proto::LedgerFindings> {
       if (!recovered() && !Serves(disk)) return NotReady();

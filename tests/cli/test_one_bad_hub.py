@@ -206,20 +206,29 @@ def test_commands_read_around_each_hubs_damage(run):
     assert len(indices) > 1200
 
 
-def test_the_last_hub_gives_its_model_despite_a_damaged_old_entry(run, tmp_path):
+def test_the_last_hub_gives_its_model_and_a_backup_despite_damaged_old_entries(run, tmp_path):
+    def back_up(name, *words):
+        run._hubs.serve("north")
+        said = output(
+            "backup", run.folder, tmp_path / name, "--allow-old", "--timeout-s=60", *words
+        )
+        output("export", run.folder, tmp_path / "model", "--allow-old", "--timeout-s=60")
+        run._hubs.kill("north")
+        [record] = (tmp_path / name).glob("*/backup.hw")
+        return said.split()[2], record.read_bytes()
+
     newest = eventually(lambda: (found := run._hubs.status("north")["version"]) >= 1200 and found)
     run._hubs.kill(*REGIONS)
+    sound = back_up("sound")
     disk = run.folder / "data/north"
     with (disk / "chapters/000000.hw").open("r+b") as file:
         file.seek(20_000)
         file.write(b"rot")
     said = refusal("verify", disk, "--export", tmp_path / "model")
     assert int(said.split("wrote version ")[1].split()[0]) >= newest
-    run._hubs.serve("north")
-    output("export", run.folder, tmp_path / "model", "--allow-old", "--timeout-s=60")
-    done = call("backup", run.folder, tmp_path / "backups", "--allow-old", "--timeout-s=1")
-    with known_bug("a backup adds the sites' tokens up from every entry"):
-        assert done.returncode == 0, done.stderr
+    assert back_up("flipped", "--version", sound[0]) == sound
+    (disk / "chapters/000000.hw").unlink()
+    assert back_up("deleted", "--version", sound[0]) == sound
 
 
 def test_voters_that_have_all_lost_a_chapter_vote_on(run):

@@ -9,6 +9,7 @@
 #include "base/try.h"
 #include "cli/backups/inheritance.h"
 #include "cli/backups/model_files.h"
+#include "cli/hub_snapshot.h"
 #include "client/reader/striped_read.h"
 #include "data/positions.h"
 
@@ -146,7 +147,7 @@ Result<proto::Manifest> AskStart(HubChannel& hub, const ClusterConfig& config,
     *start.mutable_constants() = late->findings().late_constants();
 
   if (books.entries() > *index) books = Statement();
-  HW_TRY(books.ReadOn(hub, *index));
+  HW_TRY(books.ReadOrSkipTo(hub, *index));
   if (books.entries() != *index)
     return Error{ErrorCode::kUnavailable, "the hub's ledger is behind"};
   const Result<Digest> history = AskHistory(hub);
@@ -170,8 +171,10 @@ Result<proto::Manifest> AskStart(HubChannel& hub, const ClusterConfig& config,
 
 Result<Digest> AskHistory(HubChannel& hub) {
   const Result<std::string> first = AskEntry(hub, 1);
-  HW_TRY(first);
-  return DigestOf(AsBytes(*first));
+  if (first.ok()) return DigestOf(AsBytes(*first));
+  const std::optional<Ledger> ledger = AskSnapshot(hub);
+  if (!ledger) return first.error();
+  return ledger->origin();
 }
 
 Result<proto::Backup> DraftRecord(HubChannel& hub, const ClusterFolder& cluster,
@@ -195,7 +198,7 @@ Result<proto::Backup> DraftRecord(HubChannel& hub, const ClusterFolder& cluster,
   HW_TRY(found);
   Statement today = books;
   // On a thin link, the ledger may grow faster than it is read.
-  HW_TRY(today.ReadOn(hub, found->findings().ledger_size()));
+  HW_TRY(today.ReadOrSkipTo(hub, found->findings().ledger_size()));
   today.BequeathQuarantines(*config, legacy);
   record.set_ledger_size(today.entries());
   record.set_cluster_file(TextWithVoters(*config, today.voters()));

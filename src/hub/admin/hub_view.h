@@ -55,6 +55,10 @@ class HubView {
     return Manifests(first_index, most, Disk::kRecovered);
   }
   virtual Result<proto::LedgerFindings> Find(const proto::LedgerQuery& query, Disk disk) = 0;
+  // The ledger's newest, whole.
+  virtual Result<proto::Answer::Snapshot> Snapshot(Disk /*disk*/) {
+    return CannotAnswerYet("it is starting");
+  }
   // As in HubOptions.
   virtual Result<std::string> ModelFiles() { return CannotAnswerYet("it is starting"); }
   // Also before it has recovered.

@@ -150,6 +150,8 @@ class Conversation {
         return SendLarge(Entries(question.entries()));
       case proto::Question::kModelFiles:
         return SendLarge(ModelFiles(question.model_files()));
+      case proto::Question::kSnapshot:
+        return SendLarge(Snapshot(question.snapshot()));
       case proto::Question::kLookup:
         return Send(Lookup(question.lookup()));
       case proto::Question::kStatus:
@@ -210,6 +212,20 @@ class Conversation {
     proto::Answer answer;
     answer.set_model_files(model_files_.substr(std::min(from, model_files_.size()), MostAtOnce()));
     if (answer.model_files().empty()) std::string().swap(model_files_);
+    return answer;
+  }
+
+  Result<proto::Answer> Snapshot(std::uint64_t from) {
+    if (from == 0 || !snapshot_) {
+      Result<proto::Answer::Snapshot> whole = hub_->Snapshot(disk_);
+      HW_TRY(whole);
+      snapshot_ = *std::move(whole);
+    }
+    const std::string& bytes = snapshot_.value().bytes();
+    proto::Answer answer;
+    answer.mutable_snapshot()->set_index(snapshot_.value().index());
+    answer.mutable_snapshot()->set_bytes(bytes.substr(std::min(from, bytes.size()), MostAtOnce()));
+    if (from >= bytes.size()) snapshot_.reset();
     return answer;
   }
 
@@ -416,8 +432,9 @@ class Conversation {
   const ClusterConfig& config_;
   std::atomic<int>& model_reads_;
   StripeView::Held held_;
-  std::string model_files_;                         // While they are being sent.
-  HubView::Disk disk_ = HubView::Disk::kRecovered;  // These two are for the present question.
+  std::string model_files_;                          // While they are being sent.
+  std::optional<proto::Answer::Snapshot> snapshot_;  // Likewise.
+  HubView::Disk disk_ = HubView::Disk::kRecovered;   // These two are for the present question.
   bool on_budget_ = false;
 };
 
