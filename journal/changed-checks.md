@@ -587,7 +587,7 @@ One also needs `leaving={lima}`, since it renders the chart with no cluster to l
 
 | Check | What changed | State |
 |---|---|---|
-| A cap holds at any pace | Its first update went from 1 s to 2 s, so that no later one claims a longer time | Weaker. The old start is an expected failure |
+| A cap holds at any pace | Its first update went from 1 s to 2 s, so that no later one claims a longer time | Strict again: it starts with 1 s, and passes. Its updates, and those of the test of a cap after an outage, now also tell their true time, as real ones do |
 | A wrong rate in an outage | The peers now return first, and any limited receipt passes | Weaker, and renamed. A site that returns alone is an expected failure, but only in a unit test |
 | Two outside scripts with a noisy site | Their noise is even, which [is no longer quarantined](sign-trials.md) | They fail as written. Copies with uneven noise pass, but aren't as strict |
 | An outside script on a backup's sites | Its rig now runs `init --from-backup` before it edits the cluster file | As strict, by a second reader |

@@ -8,4 +8,4 @@
 
 **Fix.** The size of single steps counts only in work of over 45 steps.
 
-**Test.** It has none of its own.
+**Test.** `SizeLimit.TheSecondPieceOfAWarmUpIsNotLimited*`.

@@ -1,11 +1,26 @@
-# A site that warms up while its hub is down can be limited (open)
+# A site that warmed up while its hub was down was limited (open for a schedule that jumps)
 
 **Found by** an independent test of [the fix for wrong rates in an outage](wrong-rate-hides-in-an-outage.md). The bug is older than that fix, whose first form made it far more likely.
 
-**How it shows.** A site's peers have left, and its hub crashes early in a warm-up. The site's steps mostly agree, and its long update is limited to 0.2.
+**How it showed.** A hub crashed early in a warm-up, and a site's peers had left or came back late. The site's steps mostly agreed, and its long update was limited to 0.2.
 
-**Cause.** A restarted hub takes the peers that it recalls to be pausing, and holds new work to the largest size that they had. Such a limit stands until a peer works again, or until they are forgotten.
+**Cause.** A restarted hub took all peers that it recalled to be pausing. And it held new work to the largest size from before the crash, which a warm-up soon leaves behind.
+Such a limit stands until a peer works again, or until the peers are forgotten.
 
-**Left to try.** Record in the ledger that a site has left. No fix has been tried.
+**Fix.** A member's record has two more facts.
 
-**Test.** `SizeLimit.KnownBugAnOnlyMemberThatWarmsUpWhileItsJudgeIsDownIsNotLimited` is expected to fail.
+| Fact | Use |
+|---|---|
+| No peer worked or paused when its last work came | A restarted judge then expects none back, and treats the member as it did before |
+| The steps that it has made, `n` | In `k` more steps, a linear warm-up has a mean rate of at most `1 + k / 2n` times the last known one. Work that no peer witnesses gets that much more room |
+
+**Not built.** Recording each site's leaving, the first idea, would miss peers that died or were cut off, and a site that has left is in no more tallies.
+Letting absent peers limit nobody would admit a rate of any size, at any time in the run.
+
+**Cost.** Up to 7 bytes in a record, and a site's record is written again whenever its steps have grown by half. In a young run, a wrong rate in an outage has more room:
+2.5 times as much for 300 steps after the first 100, and 1.015 times after the first 10,000.
+
+**What stays.** A schedule may jump during the outage, to over 5 times any rate before. If its steps agree, the first site back is limited until a peer is back too.
+That update is the same as one with a wrong rate, and the hub has no other. Peers that left in the last version before the crash also still count as pausing.
+
+**Tests.** `SizeLimit.AnOnlyMemberThatWarmsUpWhileItsJudgeIsDownIsNotLimited` and the three after it. The last of them is expected to fail.

@@ -91,6 +91,7 @@ struct SiteUpdate {
   std::uint64_t base_version = 0;
   std::uint64_t last_reset = 0;  // As in proto::Offer.
   double step_s = 1;
+  double seconds = 0;   // As in proto::Offer.
   Throughput claimed;   // The Meter may have lowered the other figures.
   bool capped = false;  // By an operator's cap.
   double noise = 0;     // As in proto::Offer.

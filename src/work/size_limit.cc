@@ -61,7 +61,7 @@ StepSize UsualSize(std::span<const StepSize> members) {
 SizeLimit::SizeLimit(const proto::SizeRecord& record) : record_(record) {
   for (const float figure :
        {record.if_agreeing(), record.if_noise(), record.step(), record.limited_steps(),
-        record.peers_peak(), record.peers_mean(), record.lead()}) {
+        record.peers_peak(), record.peers_mean(), record.lead(), record.steps()}) {
     if (!std::isfinite(figure) || figure < 0) record_.Clear();
   }
 }
@@ -132,6 +132,7 @@ double SizeLimit::Judge(const Piece& work, const StepSize& usual, const StepSize
   record_.set_limited_steps(passes ? 0 : static_cast<float>(work.steps));
   if (passes) {
     record_.set_passed(std::min(kYoungFor, record_.passed() + 1));
+    record_.set_steps(static_cast<float>(record_.steps() + work.steps));
     record_.set_step(static_cast<float>(std::max(work.step, kFall * record_.step())));
   }
   // Peers that are still warming up don't show yet what size they will have.
@@ -159,10 +160,13 @@ double SizeLimit::Uphold(const Piece& work) {
   return limit;
 }
 
-double SizeLimit::JudgeAlone(const Piece& work, double paused_peak) {
+double SizeLimit::JudgeAlone(const Piece& work, double paused_peak, double known_steps) {
   const StepSize peak = NoiseOf(paused_peak, work.steps);
   const bool jumps = work.size > kTimesExpected * past().For(work.steps);
-  if (jumps && paused_peak > 0 && work.size > kTimesExpected * peak.For(work.steps)) {
+  // The mean rate of these steps over the last known one, if a linear warm-up has gone on.
+  const double growth = known_steps > 0 ? 1 + work.steps / (2 * known_steps) : 1;
+  const double expected = growth * std::max(past().For(work.steps), peak.For(work.steps));
+  if (paused_peak > 0 && work.size > kTimesExpected * expected) {
     if (record_.passed() == 0) SetPast(peak);
     return Uphold(work);
   }
@@ -184,13 +188,14 @@ bool SizeLimit::IsWrongForAnyPhase(const Piece& work, double peak, bool peers_pa
 bool SizeLimit::IsLike(const SizeLimit& other) const {
   const auto stage = [](const proto::SizeRecord& of) {
     return std::tuple(of.limited_steps() > 0, of.passed() == 0, of.passed() < kNewFor,
-                      of.passed() < kYoungFor, of.like_peers() < kProvenAfter);
+                      of.passed() < kYoungFor, of.like_peers() < kProvenAfter, of.alone());
   };
   const auto near = [](float one, float two) { return one <= kAlike * two && two <= kAlike * one; };
   const proto::SizeRecord& theirs = other.record_;
   return stage(record_) == stage(theirs) && near(record_.if_noise(), theirs.if_noise()) &&
          near(record_.if_agreeing(), theirs.if_agreeing()) &&
-         near(record_.peers_peak(), theirs.peers_peak()) && near(record_.lead(), theirs.lead());
+         near(record_.peers_peak(), theirs.peers_peak()) && near(record_.lead(), theirs.lead()) &&
+         near(record_.steps(), theirs.steps());
 }
 
 void SizeLimit::SetPast(const StepSize& past) {

@@ -56,7 +56,10 @@ class SizeLimit {
   double Uphold(const Piece& work);
   // In place of Judge, while no peer works. Only those that pause can limit it, by the largest size
   // that was ever usual among them, since they may be about to change theirs. Without any, it is 0.
-  double JudgeAlone(const Piece& work, double paused_peak);
+  // That size is known from the first `known_steps` of a schedule, which may still be warming up.
+  double JudgeAlone(const Piece& work, double paused_peak, double known_steps);
+  // Whether no peer works or pauses. A later judge has no other way to know that they have left.
+  void SetAlone(bool alone) { record_.set_alone(alone); }
   // Whether its limit stands while its peers are away. They may have been ending a decay, so any
   // size that was once usual is open to it. Once they have left, so are somewhat larger ones, and a
   // single peer that it was never like may have been the wrong one.

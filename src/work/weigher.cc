@@ -98,6 +98,7 @@ Weigher::Testimony Weigher::Hear(const Expected& expected) const {
     }
     if (member.limit.was_limited()) continue;
     heard.peak = std::max<double>(heard.peak, member.limit.record().peers_peak());
+    heard.steps = std::max<double>(heard.steps, member.limit.record().steps());
     if (is_witness) {
       heard.largest = {std::max(heard.largest.if_agreeing, member.size.if_agreeing),
                        std::max(heard.largest.if_noise, member.size.if_noise)};
@@ -116,8 +117,14 @@ double Weigher::Limit(const Contribution& work, Member& member, const Testimony&
   const SizeLimit::Piece piece{work.size, work.steps, work.step};
   SizeLimit& limit = member.limit;
   StepSize usual = testimony.usual;
-  // If it trained on through its judge's restart, its peers are likely to be back soon too.
-  const bool peers_pause = testimony.some_pause || (testimony.some_are_unheard && !work.restarted);
+  // If it trained on through its judge's restart, the peers that it had then are likely to be back
+  // soon too.
+  const bool peers_return =
+      testimony.some_are_unheard && !work.restarted && !limit.record().alone();
+  const bool peers_pause = testimony.some_pause || peers_return;
+  const std::vector<const Member*>& witnesses = testimony.witnesses;
+  const std::size_t peers = witnesses.size() - (member.size.if_noise > 0 ? 1 : 0);
+  limit.SetAlone(peers == 0 && !peers_pause);
   // Only work that counts in full can acquit a member, so none is its own witness.
   if (limit.was_limited() && testimony.largest.if_noise > 0) {
     usual = {std::min(usual.if_agreeing, testimony.largest.if_agreeing),
@@ -125,11 +132,9 @@ double Weigher::Limit(const Contribution& work, Member& member, const Testimony&
   } else if (limit.was_limited() && testimony.some_are_away) {
     if (limit.IsWrongForAnyPhase(piece, testimony.peak, peers_pause)) return limit.Uphold(piece);
   }
-  const std::vector<const Member*>& witnesses = testimony.witnesses;
-  const std::size_t peers = witnesses.size() - (member.size.if_noise > 0 ? 1 : 0);
   if (peers == 0) {
     const double peak = peers_pause ? testimony.peak : 0;
-    return witnesses.empty() && peak == 0 ? 1 : limit.JudgeAlone(piece, peak);
+    return witnesses.empty() && peak == 0 ? 1 : limit.JudgeAlone(piece, peak, testimony.steps);
   }
   limit.CompareWithPeers(piece, usual);
   if (peers == 1) {

@@ -90,7 +90,8 @@ class Weigher {
     bool some_are_away = false;
     bool some_pause = false;
     bool some_are_unheard = false;
-    double peak = 0;  // The largest size that was ever usual.
+    double peak = 0;   // The largest size that was ever usual.
+    double steps = 0;  // The most that one of them has made.
   };
 
   [[nodiscard]] bool Stays(const std::string& member, const Expected& expected) const;

@@ -95,6 +95,18 @@ def test_a_miscount_from_the_first_step_is_named_and_its_cap_outlasts_a_restart(
         says("headwater cap")
 
 
+def test_a_site_below_its_cap_loses_no_token_of_its_first_update(tmp_path):
+    run = LocalRun(tmp_path / "run", regions=["north"])
+    headwater_command("cap", run.folder, "--region=north", "--site=only", "--tokens-s=1e9")
+    with run:
+        only = Walker(run, 1, name="only")
+        pass_versions([only], 3)
+        assert "is capped" in reason_of(run, "north", "only")
+        only.site.leave(PATIENCE_S)
+        books = books_of(run, "only")
+        assert books["applied_tokens"] == 100 * books["applied_steps"]
+
+
 def test_a_site_that_counts_each_token_eight_times_is_booked_at_its_true_count(tmp_path):
     with LocalRun(tmp_path / "run") as run:
         sound, odd = Walker(run, 1), Walker(run, 2, 8 * 100, region="south", name="odd")

@@ -5,7 +5,6 @@
 
 #include <random>
 
-#include "main/known_bug.h"
 #include "work/health.h"
 
 namespace headwater::regional {
@@ -20,6 +19,7 @@ struct Work {
   double seconds = 1;
   double real_steps = 0;  // If they aren't `steps`.
   double step_s = 0;      // If the site doesn't report the true mean.
+  double took_s = 0;      // If the update isn't sent as soon as it is made.
   std::uint32_t ranks = 1;
   std::uint64_t session = 1;
 };
@@ -34,6 +34,7 @@ class MeterTest : public testing::Test {
                       .tokens = work.step_tokens * work.steps,
                       .steps = work.steps,
                       .step_s = work.step_s > 0 ? work.step_s : work.seconds / steps,
+                      .seconds = work.took_s > 0 ? work.took_s : work.seconds,
                       .squares = {.parameters = work.real_steps > 0 ? work.real_steps : steps},
                       .unit = Unit::kTokens};
     meter.Count(update, clocks_[site] += FromSeconds(work.seconds));
@@ -284,9 +285,9 @@ TEST_F(MeterTest, ACapHoldsAtAnyPaceAndCostsASiteBelowItNothing) {
     std::mt19937 dice(seed);
     meter = Meter(Seated);
     meter.SetCaps({{"odd", 1000}, {"sound", 1000}});
-    Count("odd", {.step_tokens = 1, .seconds = 2});  // No later update claims a longer time.
+    Count("odd", {.step_tokens = 1});
     for (int round = 0; round < 8; ++round) Count("sound", {.step_tokens = 250});
-    double allowed = 2000;
+    double allowed = 1000;
     for (std::uint64_t round = 0; round < 200; ++round) {
       const Work work{.step_tokens = 100'000,
                       .seconds = dice() % 8 == 0 ? 5 : 0.01 * static_cast<double>(1 + dice() % 99),
@@ -300,12 +301,18 @@ TEST_F(MeterTest, ACapHoldsAtAnyPaceAndCostsASiteBelowItNothing) {
   }
 }
 
-// It looks like the long update of an outage from before the hub's start.
-TEST_F(MeterTest, KnownBugACapCreditsNoTimeThatASiteOnlyClaims) {
-  meter.SetCaps({{"odd", 1000}});
+TEST_F(MeterTest, ACapCreditsNoTimeThatASiteOnlyClaims) {
+  meter.SetCaps({{"odd", 1000}, {"new", 1000}});
   Count("odd", {.step_tokens = 1});
-  const SiteUpdate update = Count("odd", {.step_tokens = 100'000, .seconds = 0.5, .step_s = 0.9});
-  KnownBug([&] { EXPECT_LE(update.tokens, 1500); });
+  EXPECT_LE(Count("odd", {.step_tokens = 100'000, .seconds = 0.5, .step_s = 0.9}).tokens, 1500);
+  EXPECT_EQ(Count("new", {.step_tokens = 100'000, .seconds = 0.5, .step_s = 60}).tokens, 500);
+}
+
+TEST_F(MeterTest, NorDoesItInTheLongUpdateAfterAnOutage) {
+  meter.SetCaps({{"odd", 1000}});
+  const Work slow_at_last{
+      .step_tokens = 100'000, .steps = 200, .seconds = 0.01, .step_s = 5, .took_s = 100};
+  EXPECT_EQ(Count("odd", slow_at_last).tokens, 100'000);
 }
 
 // Short updates that were on their way come first, and the long one right behind them.
@@ -315,9 +322,10 @@ TEST_F(MeterTest, ACapTakesNothingFromTheLongUpdateAfterAnOutage) {
     Train(20);
     if (hub_restarts) Restart();
     meter.SetCaps({{"odd", 2000}});
-    Count("odd", {.seconds = 100, .step_s = 0.5});
-    Count("odd", {.seconds = 0.01, .step_s = 0.5});
-    EXPECT_EQ(Count("odd", {.steps = 200, .seconds = 0.01, .step_s = 0.5}).tokens, 512 * 200);
+    Count("odd", {.seconds = 100, .step_s = 0.5, .took_s = 1});
+    Count("odd", {.seconds = 0.01, .step_s = 0.5, .took_s = 1});
+    EXPECT_EQ(Count("odd", {.steps = 200, .seconds = 0.01, .step_s = 0.5, .took_s = 100}).tokens,
+              512 * 200);
   }
 }
 

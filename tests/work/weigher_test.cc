@@ -472,6 +472,15 @@ TEST(SizeLimit, NoiseInALongWarmUpOfNewcomersDoesNotLimitTheFirstMember) {
   }
 }
 
+// Steps 2 to 41 of a linear warm-up have 24 times the size of the first.
+TEST(SizeLimit, TheSecondPieceOfAWarmUpIsNotLimitedThoughThePeersHaveOnlySentTheirFirst) {
+  Members all(3);
+  all.tell_steps = true;
+  all.Round(1);
+  all.rates = {24, 0, 0};
+  EXPECT_EQ(all.Round(40)[0], 1);
+}
+
 TEST(SizeLimit, ARateThatGoesWrongDoesNotHideInLongWork) {
   for (const bool tell_steps : {false, true}) {
     Members all(3);
@@ -516,25 +525,94 @@ TEST(SizeLimit, KnownBugNorDoesItIfNoPeerIsBackYet) {
   KnownBug([&] { EXPECT_LT(limit(0, 20), 0.1); });
 }
 
-// A restarted judge takes the peers that have left to pause, and their size is that of long ago.
-TEST(SizeLimit, KnownBugAnOnlyMemberThatWarmsUpWhileItsJudgeIsDownIsNotLimited) {
-  Members all(3);
-  all.only_pause = false;
-  all.Limited(20);
-  all.rates = {1, 0, 0};
-  EXPECT_EQ(all.Limited(10)[0], 0);
-  all.ReplaceWeigher();
-  all.steps_agree = true;
-  all.rates[0] = 20;
-  KnownBug([&] { EXPECT_EQ(all.Round(800)[0], 1); });
-}
-
 // A C++ loop with `overlap`, or with a stale mirror, doesn't show its site the single steps.
 TEST(SizeLimit, KnownBugNorDoesItIfThatMemberCannotTellItsSteps) {
   Members all(3);
   all.Limited(40);
   all.rates = {20, 0, 0};
   KnownBug([&] { EXPECT_LT(all.Round(800)[0], 0.1); });
+}
+
+TEST(SizeLimit, AnOnlyMemberThatWarmsUpWhileItsJudgeIsDownIsNotLimited) {
+  for (const double rate : {20, 1000}) {
+    for (const int restarts : {1, 2}) {
+      Members all(3);
+      all.only_pause = false;
+      all.Limited(20);
+      all.rates = {1, 0, 0};
+      for (int restart = 0; restart < restarts; ++restart) {
+        EXPECT_EQ(all.Limited(10)[0], 0);
+        all.ReplaceWeigher();
+      }
+      all.steps_agree = true;
+      all.rates[0] = rate;
+      EXPECT_EQ(all.Round(800)[0], 1) << rate;
+      EXPECT_EQ(all.Limited(40)[0], 0) << rate;
+    }
+  }
+}
+
+// The limit of the first that returns from 800 steps alone, which were at `rate` times the last.
+double LimitOfFirstBack(int rounds_before, double rate) {
+  Members all(3);
+  all.only_pause = false;
+  all.steps_agree = true;
+  all.Limited(rounds_before);
+  all.ReplaceWeigher();
+  all.rates = {rate, 0, 0};
+  return all.Round(800)[0];
+}
+
+TEST(SizeLimit, AWarmUpThatGoesOnInAnOutageIsNotLimitedWheneverThePeersReturn) {
+  for (unsigned seed = 0; seed < 300; ++seed) {
+    std::mt19937 dice(seed);
+    Members all(2 + seed % 4, seed);
+    all.only_pause = dice() % 2 == 0;
+    all.steps_agree = dice() % 2 == 0;
+    all.tell_steps = dice() % 2 == 0;
+    const auto warm_steps = static_cast<double>(200 + dice() % 3000);
+    const auto rate = [&](double from, double steps) {
+      double sum = 0;
+      for (int step = 1; step <= steps; ++step) sum += std::min(1.0, (from + step) / warm_steps);
+      return sum / steps;
+    };
+    double step = 0;
+    // Those in this range deliver their last `steps`.
+    const auto round = [&](std::ptrdiff_t from, std::ptrdiff_t to, double steps) {
+      std::ranges::fill(all.rates, 0);
+      std::fill(all.rates.begin() + from, all.rates.begin() + to, rate(step - steps, steps));
+      return all.Round(steps);
+    };
+    const auto train = [&](std::ptrdiff_t members, unsigned rounds) {
+      for (unsigned at = 0; at < rounds; ++at) {
+        step += 2;
+        ASSERT_THAT(round(0, members, 2), Each(1)) << seed << " at step " << step;
+      }
+    };
+    const std::ptrdiff_t members = std::ssize(all.rates);
+    train(members, 4 + dice() % 60);
+    const double crashed_at = step;
+    if (dice() % 4 != 0) all.ReplaceWeigher();
+    step += static_cast<double>(50 + dice() % 2000);
+    if (all.only_pause) {
+      // Rounds without work show that the peers don't work.
+      for (int at = 0; at < 3; ++at) round(0, 0, 2);
+    }
+    ASSERT_THAT(round(0, 1, step - crashed_at), Each(1)) << seed;
+    train(1, dice() % 40);
+    ASSERT_THAT(round(1, members, step - crashed_at), Each(1)) << seed;
+    train(members, 40);
+  }
+}
+
+TEST(SizeLimit, NoWarmUpExcusesARateThatJumpsInAnOutageLateInTheRun) {
+  EXPECT_LT(LimitOfFirstBack(2000, 8), 0.2);
+  EXPECT_LT(LimitOfFirstBack(20, 100), 0.02);
+}
+
+// A wrong rate looks the same.
+TEST(SizeLimit, KnownBugAScheduleThatJumpsInAnOutageIsNotLimitedWhileThePeersAreLate) {
+  KnownBug([] { EXPECT_EQ(LimitOfFirstBack(2000, 8), 1); });
 }
 
 // All follow one schedule, which rises or falls while the first is away.

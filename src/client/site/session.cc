@@ -191,6 +191,7 @@ std::uint64_t Session::BeginSeal(const Work& work) {
     offer.add_decay(work.empty_steps > 0 ? std::min(share, static_cast<float>(offer.steps()))
                                          : share);
   }
+  offer.set_seconds(work.seconds);
   offer.set_noise(work.noise);
   offer.set_step_size(std::sqrt(work.step_squares / std::max<double>(1, offer.steps())));
   offer.set_unit(static_cast<std::uint32_t>(work.unit));

@@ -26,6 +26,7 @@ struct Work {
   std::uint64_t steps = 0;
   std::uint64_t empty_steps = 0;  // Those of them that had no tokens.
   std::uint64_t tokens = 0;
+  double seconds = 0;  // That they took.
   std::uint64_t base_version = 0;
   float noise = 0;
   Unit unit = Unit::kTokens;

@@ -179,6 +179,7 @@ class TrainingSite final : public Site {
     });
     if (!overlap_) AddStepSquares(gauge_.AfterStep(arithmetic_.TakeSample(), tokens > 0));
     ++work_.steps;
+    work_.seconds += ToSeconds(took);
     work_.empty_steps += tokens == 0 ? 1 : 0;
     work_.tokens += std::min(tokens, UINT64_MAX - work_.tokens);
     if (plan.refused_update != 0) {

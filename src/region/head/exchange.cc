@@ -50,6 +50,7 @@ bool Exchange::Offer(const Applicant& rank, const proto::Offer& offer) {
     counted_rank_ = rank.rank;
     update_.fp32_tensors = rank.fp32_tensors;
     update_.step_s = offer.step_seconds();
+    update_.seconds = std::isfinite(offer.seconds()) ? offer.seconds() : 0;
     update_.last_reset = offer.last_reset();
     update_.noise = offer.noise();
     update_.unit = UnitNumbered(offer.unit());

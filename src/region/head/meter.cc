@@ -145,14 +145,15 @@ bool Meter::HoldBack(Site& site, SiteUpdate& update, double seconds) const {
   return false;
 }
 
-// Only the clock adds to a site's time, since a slow step is in the mean step time too.
+// Only a clock adds to a site's time, since a slow step is in the mean step time too.
 void Meter::Cap(Site& site, SiteUpdate& update, double seconds, double waited_s,
                 double tokens_s) const {
   const double passed_s = site.allowance ? std::min(waited_s, seconds) : 0;
   if (!site.allowance) site.allowance = Allowance();
   auto& [known_s, unused_s, longest_s] = site.allowance.value();
-  // Work may reach back to before the clock began, as when this hub has just started.
-  const double added_s = std::max(passed_s, seconds - known_s);
+  // Work may reach back to before the clock began, as when this hub has just started. Only the
+  // site's own clock can tell how far.
+  const double added_s = std::max(passed_s, update.seconds - known_s);
   known_s += added_s;
   unused_s += added_s;
   longest_s = std::max(seconds, kLongestFades * longest_s);
