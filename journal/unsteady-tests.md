@@ -73,3 +73,12 @@ Crowding alone didn't show it, and a slow beat did at once. The two tests now le
 All twelve records pass. A tighter slack was considered, but a site's rounding passes on from update to update, so it may be taken back at any later factor.
 
 The audit's P5 failed in the same run, which led to [a bug](bugs/busy-hub-keeps-a-silent-site.md).
+
+## Three runs of one commit
+
+All of CI ran three times on 3180de6e. It passed twice on a quiet machine. The third run shared its 32 cores with other work, at a load of 150 to 340, and three tests failed.
+
+- `Shifts.AKeptModelThatDiffersFromASitesIsNoticedAndReplacesIt` had a race of its own. A site reports a model before its worker has added that to the site's copy, and the test read the copy at once.
+  With the worker delayed by half a second, it failed with the very same values. It now waits until the copy has the bits that it must have.
+- Two tests of `test_hosts.py` share a run of 20 s, in which two hubs are killed. That run made no version. Its sites were busy for 6% of the time, and the lab reported that it had stalled itself.
+  We take that for starvation, but its logs were gone before we read them. The tests are unchanged.
