@@ -12,6 +12,9 @@
 `zip` drops its second iterator before the last step, which then lost that set's batches. A stream that had ended passed for a dropped one. And ranks hung if only one kept the iterator, in a progress bar.
 The second form let a wait merge under a batch that it had taken back, which `test_torch_waits.py` caught. The loop may still be working on that batch, so no wait merges before the next step.
 
+A later independent test found that it missed a loop with two optimizers, of which one had sat the last step out. That step was still open, so the site took nothing back, and the export lacked 20 of 800 samples.
+The site now takes back all but the open step's batches. A new iteration of the same batches spares those too, where it had trained them again: `test_a_break_loses_nothing_while_an_optimizer_sits_out`.
+
 **The case that looks the same.** `a = next(iter(A)); b = next(iter(B)); step()` may train both, or only look at one. Three rules were weighed:
 
 | Rule | Why not |

@@ -14,7 +14,12 @@
 **Second fix.** Copies whose names sort differently even so had one key, and two likenesses. `Mixture::IsReady` now refuses a site that has a set's key and another likeness.
 No fix lets such a site train: it would need the first site's names, or the first row of every file.
 
-**What is left.** A set that the user has named is not read, since its rows may differ at each read. Its files can still be numbered apart.
-That case of `test_a_copy_whose_files_sort_in_another_order_is_refused` is expected to fail.
+**Third fix.** A stream that the user had named wasn't checked at all, since its rows may differ at each read. Its likeness now has two signs of the numbering: the files' names in the run's order, and the first rows of eight files, as stored and before any map.
+A site is refused only if both differ. Names alone would refuse a sound copy with other names, and rows alone a generator that puts its site's paths or own random numbers into them. Rows that are the same in all eight files are no sign.
 
-**Test.** `shuffled_streams.py`, whose sites now differ in their folders and widths. It also undoes nested shuffles of joined streams. The fix costs nothing.
+**What is left.** A renamed copy with the first site's list and seed is refused, though 0.3.0 took it: `test_a_renamed_copy_that_is_listed_and_shuffled_alike_may_train` is expected to fail. Numbering by the list would let it in, but that was the first fix, which lost rows.
+Sites aren't told apart if their orders differ only outside the eight files, or if one name stands for other files at each site. A set that 0.3.0 began has no likeness, and so no check.
+
+**Tests.** `shuffled_streams.py`, whose sites now differ in their folders and widths. It also undoes nested shuffles of joined streams. `named_streams.py` tries 80 pairs of copies.
+
+**Cost.** A Trainer with a named stream reads one row of eight files as it starts.

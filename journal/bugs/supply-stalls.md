@@ -19,10 +19,9 @@
 
 ## Open
 
-The tests that are expected to fail are in `tests/data/stalls_test.cc`, `tests/python/test_known_bugs_of_data.py` and `tests/python/pytorch/test_known_bugs_of_trainer_data.py`.
+The tests that are expected to fail are in `tests/data/stalls_test.cc` and `tests/python/test_known_bugs_of_data.py`. [Uneven Trainers](single-pass-misses-rows.md) have a page of their own.
 
 | How it showed | Cause | Left to try |
 |---|---|---|
-| Uneven Trainers ended a fifth short of a single pass | The callback follows only steps | Follow samples |
 | In the lab's chaos with a set of 104 samples, 4 of 33 sites had no batch for 1 to 3 s, each after a fault of its own hub | Probably a hub that is back has yet to get a new lease, or holds its old one back for T | Going on outside the pass at once would end the wait, but make repeats. Not tried |
 | A site trains on in a file that has been barred | A bar reaches only unused places | End the file on all ranks |

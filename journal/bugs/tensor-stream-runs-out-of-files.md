@@ -12,3 +12,5 @@ The first form pickled a clone. An independent test of it crashed on uint16, whi
 **Test.** The end of `streaming_trainer.py`.
 
 **Cost.** Each tensor is copied, where it was shared. The time was not measured.
+
+**An empty tensor** from NumPy has a stride of 0, and so showed no bytes either. A later independent test crashed a Trainer with a row's empty list. `flat_of` now mends that stride, and the same test has such a row.

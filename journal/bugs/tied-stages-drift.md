@@ -14,7 +14,10 @@ Mere movement doesn't do: weight decay keeps any two equal while they have no gr
 **A merge parted the pair.** The test of a pair that is unfrozen late failed on a crowded machine, with lossless codecs. Two ranks may merge different rounds, so the copies differed by up to one step's decay, in 5 of 8 runs.
 The site now watches a pair for as long as its decay explains its distance, and raises once both have moved alike to within 1%. A wider margin could stop two stages with one seed, whose first gradients may be much the same.
 
-**What is left.** A pair that noise has parted by over 1% of its first steps is still missed: `test_an_undeclared_tie_is_noticed_though_much_noise_has_parted_it` is expected to fail.
+**Sound stages were stopped.** An independent test built two stages from one seed, with blocks that begin as the identity. Such blocks get all but the same gradients, so the site raised in step 2.
+Asking for exact equality again freed blocks with a zero layer, but not those with a LayerScale of 1e-5. One seed makes many pairs, and a tie mostly one. So the site now raises only if one pair alone moves alike, and otherwise warns.
+
+**What is left.** Two ties at once get only that warning, and a stage with one such block of a single matrix is still stopped. A pair that noise has parted by over 1% of its first steps is still missed: `test_an_undeclared_tie_is_noticed_though_much_noise_has_parted_it` is expected to fail.
 Equal gradients would show the tie, but a stack may keep none that we could read between steps.
 
 **Tests.** `test_ranges_of_padded_tied_and_fused_tensors_give_the_whole_model` and `undeclared.py`.

@@ -10,3 +10,6 @@
 The work is still in no version, and its samples aren't done. Any other refusal still raises.
 
 **Test.** `test_a_stale_last_update_fails_a_job_only_if_the_run_is_unfinished`.
+
+**What is left.** The job ends with 0 though its last steps are lost. They can't be added to a run that is far past them, and an error would only make a scheduler start a finished job again.
+`test_a_trainer_that_ends_well_has_its_last_steps_in_a_version` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** The deadlock is open again.
 
-**Test.** It has none of its own. The same change would make `test_sites_that_hold_the_last_batches_of_two_sets_do_not_both_wait` pass unexpectedly, which fails the suite.
+**Test.** `test_zipped_sets_do_not_end_while_another_site_holds_the_last_samples`.

@@ -17,6 +17,13 @@ def check_count(what: str, count: object, least: int = 1) -> None:
         raise HeadwaterError(f"{what} is {count!r:.80}; give an integer from {least} to 2**63")
 
 
+class Default(int):
+    """A number that the user hasn't given."""
+
+
+ONE_PASS = Default(1)
+
+
 @dataclass(frozen=True)
 class Data:
     """Samples with the indices from 0 to `size` - 1. Hubs never see the samples themselves.
@@ -26,7 +33,7 @@ class Data:
         content: Any bytes that stand for the data. Sites share a set if this and `size` are the
             same. Without it, the name stands in.
         passes: How often the run trains each sample, or None for no end. The run makes the most
-            passes that any site has asked for.
+            passes that any site has asked for. It is 1 by default, but None for a Trainer.
         seed: Of the order. The run keeps the seed and the block of the set's first site.
         block: The order keeps so many consecutive samples together. With `size`, it has no shuffle.
         weight: The set's part in a mixture. A dict gives it at some of the run's steps. It is
@@ -38,7 +45,7 @@ class Data:
     size: int
     _: KW_ONLY
     content: bytes = b""
-    passes: int | None = 1
+    passes: int | None = ONE_PASS
     seed: int = 0
     block: int = 1
     weight: float | Mapping[int, float] = 1

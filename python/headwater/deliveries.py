@@ -14,7 +14,7 @@ ACCELERATE, LIGHTNING = "accelerate.data_loader", ".loops.fetchers"
 
 def follow_prefetchers(supply: Supply) -> None:
     """Accelerate and Lightning take a batch from the loader before the loop gets the last one."""
-    shards: dict[int, Callable[[], Any]] = {}
+    shards: dict[int, Shard] = {}
     fetches: Fetches | None = None
     for module, frame in _callers():
         if not module.endswith((ACCELERATE, LIGHTNING)):
@@ -23,14 +23,14 @@ def follow_prefetchers(supply: Supply) -> None:
             raise supply.reads_ahead(module.partition(".")[0])
         holder: Any = frame.f_locals.get("self")
         if hasattr(holder, "end_of_dataloader"):
-            shards[id(holder)] = weakref.ref(holder)
+            shards[id(holder)] = Shard(holder)
         elif hasattr(holder, "fetched"):
             fetches = Fetches(holder)
         if getattr(holder, "skip_batches", 0):
             holder.skip_batches = 0  # The run has already left out what is done.
 
     def held_back() -> int:
-        held = sum(not getattr(each(), "end_of_dataloader", True) for each in shards.values())
+        held = sum(each.holds_batch for each in shards.values())
         return held + (fetches.held_back() if fetches else 0)
 
     supply.held_back = held_back
@@ -41,6 +41,22 @@ def is_cycled(supply: Supply) -> bool:
     """Whether Lightning begins a loader again as it hands that loader's last batch to the loop."""
     calls = {frame.f_code.co_name for module, frame in _callers() if module.endswith(LIGHTNING)}
     return calls == {"__next__"} and supply.has_run_out and supply.is_in_step()
+
+
+class Shard:
+    """A loader of Accelerate's holds a batch until its end, and still does if the loop frees it."""
+
+    def __init__(self, loader: Any) -> None:
+        self._state = vars(loader)
+        self._loader = weakref.ref(loader, self._on_freed)
+
+    @property
+    def holds_batch(self) -> bool:
+        return not self._state.get("end_of_dataloader")
+
+    def _on_freed(self, _: object) -> None:
+        """The rest of its state would keep its workers."""
+        self._state = {"end_of_dataloader": not self.holds_batch}
 
 
 class Fetches:

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
+from headwater import _native
 from headwater.data import Data
 from headwater.errors import HeadwaterError
 from headwater.supply import Supply, Taken, pop
@@ -74,6 +75,7 @@ class Files(Supply):
         self._lines: list[Line] = []  # The loop has them.
         self._planned: list[File] = []  # They end with the step that is under way.
         self._empty = 0  # Files in a row.
+        self._closed_samplers: list[_native.Sampler] = []  # Of streams whose files it may have.
 
     def take_rows(self) -> list[Any]:
         """It is empty at the data's end."""
@@ -95,8 +97,11 @@ class Files(Supply):
         return [line.row for line in lines]
 
     def receive_next(self, count: int) -> None:
-        """It counts rows."""
+        """It counts rows. If fewer were taken, the loop has them several times."""
         with self._lock:
+            if len(self._lines_ahead) < count:
+                for file in dict.fromkeys(line.file for line in self._lines_ahead):
+                    self._doubt(file.taken)
             self._lines += self._lines_ahead[:count]
             del self._lines_ahead[:count]
             self._note_receiver()
@@ -173,6 +178,9 @@ class Files(Supply):
     def _return_undelivered(self) -> None:
         """The next iteration goes on in the open files."""
 
+    def _with_loop(self) -> list[Any]:
+        return self._lines
+
     def _hand_down(self, heir: Supply | None) -> None:
         self.return_rows_ahead()
         self._reading.ready.extendleft(reversed(self._pop_lines(slice(None))))
@@ -184,6 +192,16 @@ class Files(Supply):
                 self.site._supplies.add(heir)
         else:
             self._return(files)
+
+    def _close_sampler(self, sampler: _native.Sampler) -> None:
+        """That gives back all files that it took, so it waits for a stream that may have some."""
+        samplers, self._closed_samplers = [sampler, *self._closed_samplers], []
+        for heir in self._kin()[1:]:
+            if isinstance(heir, Files) and heir._ahead and heir._identities == self._identities:
+                heir._closed_samplers += samplers
+                return
+        for each in samplers:
+            each.close()
 
     def _continues(self, earlier: "Files") -> bool:
         """A loop may make its function anew for each epoch. Any other gives other rows."""

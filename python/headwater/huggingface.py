@@ -19,7 +19,7 @@ from transformers import Trainer, TrainerCallback, TrainerControl, TrainerState,
 from transformers.trainer_callback import DefaultFlowCallback
 from transformers.trainer_utils import has_length
 
-from headwater.data import Data
+from headwater.data import Data, Default
 from headwater.errors import HeadwaterError, RefusedError
 from headwater.events import say
 from headwater.pytorch import TorchSite, join
@@ -54,7 +54,8 @@ class HeadwaterCallback(TrainerCallback):
     Checkpoints carry the newest version seen. `options` are those of `headwater.join`.
 
     Members share a data set if it has the same content. `data` describes the set in place of that,
-    or is False to leave the order to the Trainer's own sampler.
+    or is False to leave the order to the Trainer's own sampler. If it was given `passes`, the job
+    also ends with the last of those.
     """
 
     def __init__(
@@ -72,7 +73,9 @@ class HeadwaterCallback(TrainerCallback):
             )
         if not (data is None or data is False or isinstance(data, Data)):
             raise HeadwaterError(f"data is {data!r:.80}; give a headwater.Data, or False")
-        self._data = data and dataclasses.replace(data, passes=None)  # max_steps ends the job.
+        is_endless = data and isinstance(data.passes, Default)  # Only max_steps ends the job.
+        self._data = dataclasses.replace(data, passes=None) if data and is_endless else data
+        self._leased: LeasedLoader | None = None
         _watch_schedulers()
         self.site: TorchSite | None = None
         self._hub = hub
@@ -153,6 +156,7 @@ class HeadwaterCallback(TrainerCallback):
         if not self.site:
             return
         with self._cleanup:
+            self._warn_of_passes(self.site, state)
             try:
                 self.site.leave(self._durable_within_s)
             except RefusedError as error:
@@ -160,9 +164,22 @@ class HeadwaterCallback(TrainerCallback):
                     raise
                 say(logging.WARNING, f"other sites have finished the run, and {error}")
 
+    @property
+    def _is_data_over(self) -> bool:
+        return bool(self._leased and self._leased.is_over)
+
+    def _warn_of_passes(self, site: TorchSite, state: TrainerState) -> None:
+        if site._rank or not (self._leased and self._leased.has_end):
+            return
+        if self._is_data_over and not site._steps:
+            say(logging.WARNING, "this job has made no step, since the data's passes are over")
+        elif self._leased.has_more and state.global_step >= state.max_steps:
+            say(logging.WARNING, "max_steps has ended this job before the data's last pass")
+
     def _was_outrun(self, site: TorchSite) -> bool:
         """Whether others ended the run while this site was busy, as with a long evaluation."""
         has_ended = site.progress.steps - self._start_step >= FINISHED_SHARE * self._last_step
+        has_ended |= self._is_data_over
         return has_ended and any(each.is_stale for each in site.receipts[-1:])
 
     def _is_new_phase(self, saved: Mapping[str, Any]) -> bool:
@@ -173,8 +190,11 @@ class HeadwaterCallback(TrainerCallback):
         return self._start_step not in ({x.start for x in notes} or {min(self._start_step, 0)})
 
     def _direct_loader(self, site: TorchSite, loader: object, seed: int) -> None:
-        leased = self._data is not False and LeasedLoader(site, loader, self._data, self._cleanup)
-        if leased and leased.is_leased:
+        self._cleanup.callback(setattr, self, "_leased", None)
+        if self._data is not False:
+            per_step = self._trainer.args.gradient_accumulation_steps
+            self._leased = LeasedLoader(site, loader, self._data, self._cleanup, per_step)
+        if (leased := self._leased) and leased.is_leased:
             self._wrap("_run_epoch", partial(self._run_leased_epoch, leased))
             self._wrap("get_batch_samples", partial(self._get_leased_batches, leased))
         else:
@@ -223,7 +243,7 @@ class HeadwaterCallback(TrainerCallback):
         self._cleanup.callback(setattr, self._trainer, name, method)
 
     def _get_batches_until_end(
-        self, method: Callable[..., object], *given: Any, **named: Any
+        self, method: Callable[..., Any], *given: Any, **named: Any
     ) -> object:
         """The Trainer stops, evaluates and saves at `max_steps`, so that moves with the run."""
         assert self.site
@@ -231,8 +251,11 @@ class HeadwaterCallback(TrainerCallback):
         left = self._last_step - self._follow_run(self.site, trainer.lr_scheduler)
         state.max_steps = state.global_step + max(0, left)
         if left > 0:
-            return method(*given, **named)
-        # Others have ended the run. The site's last step is made, and gets what the last one gets.
+            found = method(*given, **named)
+            if not self._is_data_over:
+                return found
+            state.max_steps = state.global_step
+        # The run or its data has ended. The last step is made, and gets what the last one gets.
         if state.global_step:
             DefaultFlowCallback().on_step_end(trainer.args, state, trainer.control)
             trainer.control.should_evaluate &= state.global_step % (state.eval_steps or 1) != 0
@@ -268,6 +291,7 @@ class HeadwaterCallback(TrainerCallback):
         """A resumed Trainer would skip its earlier batches, but the run has left those out."""
         if named["epoch"] == named["epochs_trained"] and named["steps_trained_in_current_epoch"]:
             self._resumed_in_epoch = named["resume_from_checkpoint"]
+        named["steps_in_epoch"] += -named["steps_in_epoch"] % leased.together
         leased.begin_epoch()
         method(**named | {"steps_trained_in_current_epoch": 0})
 

@@ -9,9 +9,10 @@ import itertools
 import logging
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, NamedTuple, Protocol, TypeVar
+from typing import TYPE_CHECKING, Any, NamedTuple, Protocol, TypeVar
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -118,10 +119,12 @@ class Supply:
         self._left_by_skip: int | None = None
         self._had_no_tokens = False  # In a step since the last batch.
         self._has_failed_read = False  # Of which the other ranks don't know.
+        self.is_over = False  # At the last request, the run had no sample left to train.
         self._open()
 
     @property
     def passes_done(self) -> list[int]:
+        self._follow_site()
         done = self._sampler.passes_done() if self._sampler else [0] * len(self._sets)
         return [int(each) for each in self._from_first_rank(np.array(done, np.int64))]
 
@@ -130,11 +133,16 @@ class Supply:
         """Whether the run keeps one for the first set. Only the rank that asks knows."""
         return bool(self._sampler and self._sampler.has_likeness(0))
 
+    @property
+    def ahead(self) -> list[Taken]:
+        return [*self._ahead]
+
     def begin_iteration(self) -> int:
         """Ends this site's earlier ones over these sets, and takes back all that no step holds."""
         self._check_process()
+        self._follow_site()
         for supply in self._kin():
-            with supply._lock:
+            with supply._lock, supply._sparing_open_step(supply is self):
                 supply._end_iteration(self)
         return self.iteration
 
@@ -151,7 +159,8 @@ class Supply:
         for supply, left in zip(others, self._from_first_rank(found), strict=True):
             with supply._lock:
                 if left == Left.ALL:
-                    supply._take_back(heir=supply)
+                    with supply._sparing_open_step():
+                        supply._take_back(heir=supply)
                     self.site._has_doubted_batches = True
                 elif left == Left.READ_AHEAD:
                     supply._return_undelivered()
@@ -159,14 +168,14 @@ class Supply:
     def take(self, may_wait: bool) -> Taken | None:
         """None at the data's end. Others may yet give samples back, so it waits for those if it
         may, and if no batch of this site's is untrained."""
-        versions = set()
+        versions, may_wait = set(), may_wait and self._has_all_ranks()
         while True:
             outlook, is_idle, version, taken = self._ask()
             versions.add(version)
             if outlook is Outlook.WAIT:
                 time.sleep(COMING_POLL_S)
                 continue
-            self.has_run_out = outlook is not Outlook.READY
+            self.has_run_out, self.is_over = outlook is not Outlook.READY, outlook is Outlook.DONE
             if outlook is Outlook.READY:
                 break
             if may_wait and not (self.per_step or self._ahead) and self._end_open_step():
@@ -274,8 +283,8 @@ class Supply:
         with self._lock:
             if not (self._is_closed or self.site._final):
                 self._take_back(heir=None)
-                if self._sampler:
-                    self._sampler.close()
+                if self._sampler and self._opened_at is self.site._native:
+                    self._close_sampler(self._sampler)
             self._is_closed = True
             self.site._supplies.discard(self)
 
@@ -291,6 +300,14 @@ class Supply:
         return HeadwaterError(
             "a later iteration over these batches has ended this one; use one at a time"
         )
+
+    def drop_read_ahead(self) -> None:
+        """The site is about to join again, and the loop has none of these batches."""
+        with self._lock:
+            self._take_back(heir=None)
+
+    def _close_sampler(self, sampler: _native.Sampler) -> None:
+        sampler.close()
 
     def _needs_step(self) -> HeadwaterError:
         return HeadwaterError(
@@ -349,7 +366,7 @@ class Supply:
         """
         if self.has_reader() or self._is_delivered():
             return Left.NOTHING
-        if self._trained or not self.is_in_step():
+        if not self._untrained():
             return Left.READ_AHEAD
         if not self._has_stepped:
             looked_at = _looked_at.setdefault(self.site, set())
@@ -364,6 +381,20 @@ class Supply:
 
     def _return_undelivered(self) -> None:
         self.return_ahead()
+
+    @contextmanager
+    def _sparing_open_step(self, goes_on: bool = True) -> Iterator[None]:
+        """What an optimizer has trained stays with its step, though others have yet to end that."""
+        spared = pop(self._with_loop(), slice(self._trained * (goes_on and not self.per_step)))
+        self._trained -= len(spared)
+        try:
+            yield
+        finally:
+            self._with_loop()[:0] = spared
+            self._trained += len(spared)
+
+    def _with_loop(self) -> list[Any]:
+        return self._received
 
     def _end_iteration(self, heir: "Supply") -> None:
         has_only_looked = bool(self._doubted()) and not self._has_stepped
@@ -463,6 +494,11 @@ class Supply:
         if self._tell:  # The first rank has waited for the hubs.
             self._tell(np.zeros(1, np.int64), is_patient=True)
 
+    def _follow_site(self) -> None:
+        """It may have loaded a state, and joined again."""
+        if self._opened_at is not self.site._native and not self._is_closed:
+            self._open()
+
     def _check_process(self) -> None:
         if self.site._is_forked:
             raise HeadwaterError(
@@ -474,8 +510,7 @@ class Supply:
         self._check_process()
         if self._is_closed:
             raise self.ended()
-        if self._opened_at is not self.site._native:  # It has loaded a state, and joined again.
-            self._open()
+        self._follow_site()
         message = np.zeros(5 + self._size, np.int64)
         head, samples = message[:5], message[5:]
         if self._sampler:

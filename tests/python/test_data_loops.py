@@ -12,7 +12,7 @@ from headwater import Data, HeadwaterError
 from known_bug import known_bug
 from local_run import PATIENCE_S
 from random_loop import FILE_ROWS, ROWS, check_ledger, rows_of, run_loop
-from tally import Tally
+from tally import Tally, after_each_wait
 
 
 def batches_of(tally):
@@ -267,3 +267,26 @@ def test_no_step_names_what_a_thread_has_read_ahead_but_a_loop_may_move(plain_ru
             tally.site.step(4)
         tally.train(islice(batches, 2))
         assert sorted(pool.submit(tally.train, batches).result()) == [*range(120)]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_streams_may_be_closed_after_later_ones_have_taken_their_files(plain_run, seed):
+    tally, dice = Tally(plain_run, 200), Random(seed)
+    read = [range(first, first + 40) for first in range(0, 200, 40)].__getitem__
+    streams = [tally.site.stream(Data("files", 5), read, size, at_once=2) for size in (2, 3, 4)]
+    for stream in [*dice.choices(streams, k=4), last := streams.pop(dice.randrange(3))]:
+        tally.train(islice(stream, 2))
+    for stream in dice.sample(streams, 2):
+        stream.close()
+    assert sorted(tally.train(last)) == [*range(200)]
+    last.close()
+    assert not last._supply._closed_samplers
+
+
+def test_zipped_sets_do_not_end_while_another_site_holds_the_last_samples(plain_run, monkeypatch):
+    tally, other, data = Tally(plain_run, 8), Tally(plain_run, 8).site, Data("rows", 8)
+    next(iter(held := other.batches(data, 4)))
+    after_each_wait(monkeypatch, tally.site, lambda: tally.site.progress.steps and held.close())
+    replay, batches = tally.site.batches(Data("replay", 1000), 4), tally.site.batches(data, 4)
+    tally.train(batch for _, batch in zip(replay, batches, strict=False))
+    assert sorted(tally.trained) == [*range(8)]

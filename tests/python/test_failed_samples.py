@@ -7,7 +7,8 @@ import numpy as np
 import pytest
 from command import objects, output
 from headwater import Data
-from tally import Tally
+from local_run import PATIENCE_S, step_until
+from tally import Tally, after_each_wait
 
 
 def failed_in(run, *options):
@@ -108,6 +109,25 @@ def test_the_search_for_a_bad_sample_ends_in_a_loop_with_a_second_set(plain_run,
         tally.counts[batch] += np.nan if bad in batch else 1
         tally.site.step(len(batch))
     assert failed_in(plain_run, "--set=rows") == [bad]
+
+
+@pytest.mark.parametrize("names", ["ab", "ba"])  # The search begins with the lower key.
+def test_the_search_ends_though_the_bad_samples_set_loses_its_weight(plain_run, monkeypatch, names):
+    def tick():
+        assert time.monotonic() < deadline, "the loop waits for a trial that it will never get"
+
+    tally, deadline = Tally(plain_run, 4), time.monotonic() + PATIENCE_S
+    after_each_wait(monkeypatch, tally.site, tick)
+    sets = [Data(names[0], 2, weight={0: 1, 1: 0}), Data(names[1], 2)]
+    for number, batch in enumerate(batches := tally.site.batches(sets, 4)):
+        tally.site.before_update()
+        tally.counts[batch] += np.nan if 0 in batch else 1
+        tally.site.step(len(batch))
+        if number == 1:
+            with (other := Tally(plain_run, 4)).site:
+                other.train([[1], [1]])
+            step_until(lambda: tally.site.progress.steps > 0)
+    assert batches.passes_done == [0, 1]
 
 
 def test_rows_that_are_always_skipped_make_their_file_fail(plain_run):

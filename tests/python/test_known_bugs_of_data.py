@@ -3,7 +3,8 @@
 from contextlib import suppress
 from itertools import islice
 
-from headwater import Data
+import numpy as np
+from headwater import Data, RefusedError
 from known_bug import known_bug
 from tally import StillWaitsError, Tally, after_each_wait
 
@@ -35,3 +36,13 @@ def test_a_new_stream_has_the_rows_of_its_functions_new_arguments(plain_run):
         tally.train(islice(tally.site.stream(Data("files", 1), lambda _, x=row: [x] * 8, 1), 1))
     with known_bug("it looks like a new seed for each epoch"):
         assert tally.trained == [0, 1]
+
+
+def test_a_site_leaves_well_after_its_last_try_of_a_bad_sample(plain_run):
+    tally = Tally(plain_run, 4)
+    for batch in tally.site.batches(Data("rows", 4, block=4), 1):
+        tally.site.before_update()
+        tally.counts[batch] += np.nan if 3 in batch else 1
+        tally.site.step(1)
+    with known_bug("a site that has broken down ends in the same way", RefusedError):
+        tally.site.leave()

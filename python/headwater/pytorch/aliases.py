@@ -1,5 +1,6 @@
 """The names that a site's tied tensors have in the whole model."""
 
+import logging
 from collections.abc import Iterator
 from typing import Any
 
@@ -7,12 +8,14 @@ import numpy as np
 
 from headwater.batches import digest_of
 from headwater.errors import HeadwaterError
+from headwater.events import say
 from headwater.pytorch.ranks import Ranks
 from headwater.pytorch.samples import Values, as_values, spread_over
 from headwater.pytorch.tensors import ModelTensor
 
 WATCHED_VALUES = 32
 TIED_WITHIN = 0.01  # Of their move. Two stages with one seed may get much the same gradient.
+SIMILAR_WITHIN = 0.5  # Unrelated moves end further apart than either is long.
 FEWEST_DISTINCT = 16  # Of sampled values. Zeros, ones and the like are equal with no tie.
 
 
@@ -52,7 +55,8 @@ def check_ties(ranks: Ranks, parameters: list[ModelTensor]) -> None:
 class EqualMatrices:
     """Those of two stages at joining. Only a tied pair gets one gradient, and moves alike.
 
-    Merges may part a pair a little before its first gradient, so it needn't stay equal.
+    Merges may part a pair a little before its first gradient, so it needn't stay equal. But if
+    several pairs move alike, the stages may have one seed and blocks that begin as the identity.
     """
 
     def __init__(self, ranks: Ranks, parameters: list[ModelTensor]) -> None:
@@ -75,15 +79,23 @@ class EqualMatrices:
         own = [
             (self._kinds[x], x.run_name, x.name, self._first[x], y) for x, y in self._now.items()
         ]
-        near = set()
+        near, similar, tied = set(), set(), []
         for kind, (_, other, *_, theirs), (*_, name, first, now) in _pairs(self._ranks.gather(own)):
             apart, moved = np.linalg.norm(now - theirs), np.linalg.norm(now - first)
             # Weight decay alone moves any two alike, but makes no value grow.
-            if (abs(now) > abs(first)).any() and apart < TIED_WITHIN * moved:
-                raise HeadwaterError(f"{_complaint(name, other)}. A tie needs a new run")
+            if (abs(now) > abs(first)).any() and apart < SIMILAR_WITHIN * moved:
+                similar.add(name)
+                tied += [_complaint(name, other)] if apart < TIED_WITHIN * moved else []
             # A merge's noise is no larger than the decay that it carries.
             if apart * np.linalg.norm(first) <= 2 * abs(np.dot(now - first, first)):
                 near.add(kind)
+        if len(similar) > 1:
+            near.clear()
+            if tied and self._ranks.rank == 0:
+                line = "several matrices of two stages move alike, perhaps only from one seed"
+                say(logging.WARNING, f"{line}: {tied[0]}")
+        elif tied:
+            raise HeadwaterError(f"{tied[0]}. A tie needs a new run")
         self._now = {each: now for each, now in self._now.items() if self._kinds[each] in near}
         self._has_equal = bool(near)
 

@@ -2,8 +2,11 @@
 
 import dataclasses
 import logging
+import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, nullcontext
+from copy import copy
+from itertools import cycle, islice
 from typing import Any
 
 from torch.utils.data import BatchSampler, IterableDataset, SequentialSampler
@@ -17,7 +20,7 @@ from headwater.likeness import Likeness
 from headwater.pytorch.chunks import rows_of
 from headwater.pytorch.site import TorchSite
 from headwater.pytorch.stream_files import StreamFiles
-from headwater.supply import Supply
+from headwater.supply import ENDING_POLL_S, Outlook, Supply
 
 # A site that stops in the middle of a file leaves all of it to be trained again.
 FEWEST_FILES = 32
@@ -28,13 +31,20 @@ class Feed:
     """Stands in for a loader's sampler, or for its stream. Only the training loop gets the run's
     samples from it. Any other reader, such as a callback that shows a batch, gets the original's.
 
-    A batch of the loop's has `each` of the things that the supply counts.
+    `count` gives the things that the supply counts in so many of the loop's batches. `reserve`
+    tries to set some aside for the next reading.
     """
 
     def __init__(
-        self, original: Any, supply: Supply, read: Callable[[], Iterator[Any]], each: int = 1
+        self,
+        original: Any,
+        supply: Supply,
+        read: Callable[[], Iterator[Any]],
+        count: Callable[[int], int],
+        reserve: Callable[[], object],
     ) -> None:
-        self._original, self._supply, self._read, self._each = original, supply, read, each
+        self._original, self.supply = original, supply
+        self._read, self._count, self._reserve = read, count, reserve
         self._received_at: int | None = None  # The site's steps then.
         self._is_for_step = self._has_begun = self._was_read = self.has_one_iterator = False
 
@@ -53,8 +63,8 @@ class Feed:
 
     @contextmanager
     def for_step(self) -> Iterator[None]:
-        if self._received_at == self._supply.site._steps:  # No step has followed those batches.
-            self._supply.on_skipped_step()
+        if self._received_at == self.supply.site._steps:  # No step has followed those batches.
+            self.supply.on_skipped_step()
         self._is_for_step = self._has_begun = True
         try:
             yield
@@ -64,8 +74,13 @@ class Feed:
     def receive(self, batches: int) -> None:
         if batches and not self._was_read:
             raise HeadwaterError(f"the Trainer's batches don't come from its loader; {TURN_OFF}")
-        self._received_at = self._supply.site._steps
-        self._supply.receive_next(batches * self._each)
+        self._received_at = self.supply.site._steps
+        self.supply.receive_next(self._count(batches))
+
+    def look(self) -> Outlook:
+        if self._reserve():
+            return Outlook.READY
+        return Outlook.DONE if self.supply.is_over else Outlook.ENDING
 
 
 class RowFeed(Feed):
@@ -78,10 +93,20 @@ class FileFeed(Feed, IterableDataset[Any]):
 
 
 class LeasedLoader:
-    """Every rank makes one. `data` describes the loader's rows or files, in place of a digest."""
+    """Every rank makes one. `data` describes the loader's rows or files, in place of a digest.
 
-    def __init__(self, site: TorchSite, loader: Any, data: Data | None, undo: ExitStack) -> None:
-        self._site, self._undo = site, undo
+    The Trainer makes no step with fewer than `per_step` batches, unless it has planned for that. So
+    data with a last pass comes in whole steps, of which the last are filled with repeats.
+    """
+
+    def __init__(
+        self, site: TorchSite, loader: Any, data: Data | None, undo: ExitStack, per_step: int = 1
+    ) -> None:
+        self._site, self._undo, self._outer = site, undo, loader
+        self.has_end = bool(data and data.passes)
+        self.is_over = False  # The run has made those passes.
+        self.together = per_step if self.has_end else 1  # Of the loop's batches.
+        self._batches: Iterator[Any] | None = None  # This epoch's, if the data has an end.
         self._loader = getattr(loader, "base_dataloader", loader)
         self._is_prepared = self._loader is not loader
         # Accelerate then reads on the first rank, and sends the others their batches.
@@ -108,18 +133,54 @@ class LeasedLoader:
             line = "the run can't hand out this data, so members that share it may repeat samples"
             say(logging.WARNING, f"{line}: {found}")
 
+    @property
+    def has_more(self) -> bool:
+        """As the loader last heard. Only the first rank knows."""
+        return bool(self._feed and not self._feed.supply.has_run_out)
+
     def begin_epoch(self) -> None:
+        self._batches = None
         if self._feed:
             self._feed.begin_epoch()
 
-    def read_step(self, read: Callable[..., Any], *given: object, **named: object) -> object:
-        """Calls `read`, whose result begins with the list of one step's batches."""
-        if not self._feed:
-            return read(*given, **named)
-        with self._feed.for_step():
-            found = read(*given, **named)
-            self._feed.receive(len(found[0]))
+    def read_step(self, read: Callable[..., Any], *given: Any, **named: Any) -> object:
+        """Calls `read`, which takes an iterator first, and gives one step's batches first."""
+        with self._feed.for_step() if self._feed else nullcontext():
+            if self.has_end:
+                found = self._read_until_end(read, *given, **named)
+            else:
+                found = read(*given, **named)
+            if self._feed:
+                self._feed.receive(len(found[0]))
             return found
+
+    def _read_until_end(
+        self, read: Callable[..., Any], batches: Iterator[Any], *given: object, **named: object
+    ) -> Any:
+        """A loader ends when no sample is free, but other sites may yet give some back."""
+        if self._batches is None and not self._wait_for_samples():
+            return [], None
+        self._batches = batches if self._batches is None else self._batches
+        while not (found := read(self._batches, *given, **named))[0] and self._wait_for_samples():
+            self._batches = iter(self._outer)
+        if len(found[0]) % self.together:
+            raise HeadwaterError(
+                f"a step has {len(found[0])} batches, and not {self.together}, so the job can't "
+                "end with the data's last pass. Give the data no passes="
+            )
+        return found
+
+    def _wait_for_samples(self) -> bool:
+        """Whether any have come. Every rank takes part, to hand in the site's last steps."""
+        site, feed, has_waited = self._site, self._feed, False
+        while (outlook := site._ranks.most(feed.look() if feed else 0)) == Outlook.ENDING:
+            site._idle()
+            time.sleep(ENDING_POLL_S)
+            has_waited = True
+        self.is_over = outlook == Outlook.DONE
+        if has_waited and not self.is_over:
+            site._after_wait()
+        return not self.is_over
 
     @property
     def _batcher(self) -> Any:
@@ -155,17 +216,22 @@ class LeasedLoader:
     def _lease_rows(self, data: Data) -> None:
         outer = self._loader.batch_sampler
         ranks = 1 if outer is self._batcher or outer.split_batches else outer.num_processes
-        size = self._batcher.batch_size * ranks * self._dispatched
+        size = self._batcher.batch_size * ranks * self._dispatched * self.together
         supply = Supply(self._site, data, size, least=size, alone=self._alone)
 
         def indices() -> Iterator[int]:
             if len(self._loader.dataset) != data.size:
                 raise HeadwaterError(f"the training set has changed its length; {TURN_OFF}")
-            supply.return_ahead()  # The last epoch's loader had them ready.
+            for ready in supply.ahead:  # Such as those that the last epoch's loader had taken.
+                yield from ready.indices.tolist()
             while taken := supply.take(may_wait=False):
                 yield from taken.indices.tolist()
 
-        self._feed = RowFeed(self._batcher.sampler, supply, indices)
+        def reserve() -> object:
+            return supply.ahead or supply.take(may_wait=False)
+
+        sampler, together = self._batcher.sampler, self.together
+        self._feed = RowFeed(sampler, supply, indices, lambda count: count // together, reserve)
         self._feed.has_one_iterator = self._loader.persistent_workers
         self._replace(self._batcher, sampler=self._feed)
 
@@ -173,11 +239,16 @@ class LeasedLoader:
         files = StreamFiles(self._loader.dataset)
         if self._site._ranks.count > 1 and not self._alone:
             raise HeadwaterError("dispatch_batches is off")
+        if self._site._ranks.count > 1 and not self._loader.batch_size:
+            raise HeadwaterError("the stream makes its own batches, and each file's last is short")
         if given and given.size != files.count:
             raise HeadwaterError(f"the stream has {files.count} files, not {given.size}")
-        if given:
-            named = Likeness(given.content or given.name.encode(errors="replace"), ())
-            data = given if given.likeness.outline else dataclasses.replace(given, likeness=named)
+        if given and given.likeness.outline:
+            data = given
+        elif given:
+            outline = given.content or given.name.encode(errors="replace")
+            numbering = files.numbering(in_worker=self._loader.num_workers > 0)
+            data = dataclasses.replace(given, likeness=Likeness(outline, numbering))
         elif files.count < FEWEST_FILES:
             raise HeadwaterError(f"the stream has fewer than {FEWEST_FILES} files")
         else:
@@ -207,15 +278,21 @@ class LeasedLoader:
             file.set_epoch(self._site.seed + self._site.progress.steps)  # For its shuffle buffer.
             return rows_of(file, in_worker=workers > 0)
 
-        files = Files(self._site, data, read, 1, at_once=max(workers, 1), alone=True)
+        size = (self._loader.batch_size or 1) * self._dispatched
+        whole = size * self.together if self.has_end else 1
+        files = Files(self._site, data, read, whole, at_once=max(workers, 1), alone=True)
 
         def rows() -> Iterator[object]:
             files.return_rows_ahead()  # The last epoch's loader had them ready.
-            while taken := files.take_rows():
+            while len(taken := files.take_rows()) == whole:
                 yield from taken
+            yield from [*taken, *map(copy, islice(cycle(taken), whole - len(taken)))]
 
-        size = self._loader.batch_size * self._dispatched
-        self._feed = FileFeed(stream, files, rows, size)
+        def reserve() -> object:
+            files.return_rows_ahead()
+            return files.take_rows()
+
+        self._feed = FileFeed(stream, files, rows, lambda count: count * size, reserve)
         self._replace(self._loader, dataset=self._feed, num_workers=0)
 
     def _replace(self, holder: object, **attributes: object) -> None:

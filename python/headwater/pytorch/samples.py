@@ -33,9 +33,9 @@ def plain(tensor: torch.Tensor) -> torch.Tensor:
 
 
 def flat_of(tensor: torch.Tensor) -> torch.Tensor:
-    """Torch takes a single value for contiguous whatever its stride, but then shows no bytes."""
+    """Torch takes one value or none for contiguous at any stride, but then shows no bytes."""
     values = tensor.reshape(-1)
-    return values.as_strided([1], [1]) if len(values) == 1 else values
+    return values.as_strided([len(values)], [1]) if len(values) <= 1 else values
 
 
 def in_memory_order(tensor: torch.Tensor) -> torch.Tensor:

@@ -217,13 +217,15 @@ class TorchSite(Site):
             if seen[0] > self._ranks.most(self.version.number):
                 raise HeadwaterError("this state is ahead of the site; load it before any step")
             return
-        if self._supplies:
+        if any(each.is_in_step() for each in self._supplies.copy()):
             raise HeadwaterError("this site has taken batches; load its state before the first")
         settings = dataclasses.replace(self._settings, newest_seen=seen, leads=leads)
         kept = self.tokens_per_step, self.unit
         self._inventory.refresh()
         if seen[0] == 0:  # Joining again would overwrite such a load unseen.
             self._check_no_load_into_new_run()
+        for supply in self._supplies.copy():  # A loader's state_dict starts its workers.
+            supply.drop_read_ahead()
         self.close()
         with self._ranks.waiting_for_hub():
             TorchSite.__init__(

@@ -2,13 +2,17 @@
 
 import os
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from copy import deepcopy
 from itertools import groupby, islice
 from typing import Any
 
 import numpy as np
+import torch
+from torch.utils.data import DataLoader, TensorDataset
 
+from headwater.batches import digest_of
 from headwater.content import Content, digest_of_rows, fixed_seeds
 from headwater.errors import HeadwaterError
 from headwater.pytorch.reseeding import picks_by_position, streams_in
@@ -17,12 +21,11 @@ PROBED_FILES = 8
 MOST_PROBED_ROWS = 8192
 # The parts of a stream that treat each file by itself.
 SHUFFLES = {"BufferShuffled", "InterleavedShards"}
-BY_FILE = SHUFFLES | {
-    *("", "Arrow", "RebatchedArrow", "SelectColumns", "VerticallyConcatenatedMultiSources"),
-    *("Mapped", "Filtered", "Formatted"),
-}
+CHANGES = SHUFFLES | {"RebatchedArrow", "SelectColumns", "Mapped", "Filtered", "Formatted"}
+BY_FILE = CHANGES | {"", "Arrow", "VerticallyConcatenatedMultiSources"}
 
 Shuffles = tuple[np.random.Generator, ...]
+Cut = Callable[[str], str]  # Gives the part of a path that counts.
 
 
 class StreamFiles:
@@ -36,6 +39,7 @@ class StreamFiles:
             raise HeadwaterError("the stream can't be read file by file")
         self.count: int = stream.num_shards
         self.order = [*range(self.count)]
+        self._probes = [probe * self.count // PROBED_FILES for probe in range(PROBED_FILES)]
         if "BufferShuffled" in kinds:
             self.order = _as_listed([*enumerate(_shuffles_in(stream._ex_iterable))])
         if kinds & SHUFFLES:  # A folder lists its files in any order.
@@ -63,7 +67,7 @@ class StreamFiles:
 
     def content(self) -> Content:
         """The digest depends on the shuffle, and the likeness doesn't."""
-        probes = [probe * self.count // PROBED_FILES for probe in range(PROBED_FILES)]
+        probes = self._probes
 
         def first_row(probe: int) -> object:
             return next(iter(self.file(probes[probe])), None)
@@ -77,6 +81,35 @@ class StreamFiles:
         if SHUFFLES & {*map(_kind_of, self._parts)}:
             _, likeness = digest_of_rows(first_unshuffled_row, PROBED_FILES)
         return digest, likeness
+
+    def numbering(self, in_worker: bool) -> tuple[float, ...]:
+        """A sketch for a stream that the user has named, whose rows may differ between sites.
+
+        Its two numbers stand for the files' names and their stored rows. Either shows an order.
+        """
+        if self.count == 1:
+            return ()
+        source = self._stream._ex_iterable
+        names, paths = [*_names_in(source)], [*_names_in(source, str)]
+        by_path = sorted(range(self.count), key=lambda at: paths[self.order[at]])
+        of_names = ascii(([names[index] for index in self.order], by_path)).encode()
+        options: dict[str, Any] = {"num_workers": int(in_worker), "generator": torch.Generator()}
+        [of_rows] = DataLoader(
+            TensorDataset(torch.zeros(1)), None, collate_fn=self._stored_rows, **options
+        )
+        return tuple(float(digest_of([each])) for each in (of_names, of_rows))
+
+    def _stored_rows(self, _: object) -> bytes:
+        """Rows that can't be read, or that tell no files apart, are like no other site's."""
+        found: dict[int, bytes] = {}
+        with suppress(Exception), fixed_seeds():  # A bad file raises when its turn comes.
+            for probe in dict.fromkeys(self._probes):
+                source = _without(CHANGES, self.file(self.order[probe]))._ex_iterable
+                rows = [next(iter(source), (None, None))[1]]
+                found[probe] = digest_of_rows(rows.__getitem__, 1)[0]
+            if len({*found.values()}) > 1:
+                return b"".join(found.values())
+        return os.urandom(16)
 
 
 def _parts_of(stream: Any) -> list[Any]:
@@ -128,26 +161,26 @@ def _as_listed(files: list[tuple[int, Shuffles]]) -> list[int]:
     return order
 
 
-def _names_in(part: Any) -> Iterator[list[list[str]]]:
+def _names_in(part: Any, cut: Cut = os.path.basename) -> Iterator[list[list[str]]]:
     """One for each file. Each list among a source's arguments has an item for each of its files."""
     if not hasattr(part, "kwargs"):
         for each in _inner_parts(part):
-            yield from _names_in(each)
+            yield from _names_in(each, cut)
         return
     lists = [each for _, each in sorted(part.kwargs.items()) if isinstance(each, list)]
     for index in range(part.num_shards):
-        yield [_name_of(each[index]) for each in lists]
+        yield [_name_of(each[index], cut) for each in lists]
 
 
-def _name_of(source: Any, depth: int = 3) -> list[str]:
-    """A path counts by its last part, with numbers of one width, since sites may differ in both.
+def _name_of(source: Any, cut: Cut, depth: int = 3) -> list[str]:
+    """Numbers get one width, since sites may differ in that.
 
     An object may refer to its parent, and so to all files. `depth` keeps those out.
     """
     if isinstance(source, str | os.PathLike | int):
-        return [re.sub("[0-9]+", lambda found: found[0].zfill(20), os.path.basename(str(source)))]
+        return [re.sub("[0-9]+", lambda found: found[0].zfill(20), cut(str(source)))]
     if isinstance(source, list | tuple):
-        return [word for each in source if depth for word in _name_of(each, depth - 1)]
+        return [word for each in source if depth for word in _name_of(each, cut, depth - 1)]
     if isinstance(held := getattr(source, "__dict__", source), dict):
-        return _name_of([each for each in held.values() if not callable(each)], depth)
+        return _name_of([each for each in held.values() if not callable(each)], cut, depth)
     return [repr(source)]

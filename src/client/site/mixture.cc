@@ -59,6 +59,16 @@ Result<proto::DataSet> SpecOf(const DataSet& set) {
   return spec;
 }
 
+// For two descriptions of one set. Half of a sketch is enough, since a named stream's has two signs
+// of its numbering, and either may differ for other reasons.
+bool AreNumberedApart(const proto::DataSet& own, const proto::DataSet& runs) {
+  if (own.outline() == 0 || runs.outline() == 0) return false;
+  const int both = std::min(own.sketch_size(), runs.sketch_size());
+  int near = 0;
+  for (int at = 0; at < both; ++at) near += std::abs(own.sketch(at) - runs.sketch(at)) <= 1 ? 1 : 0;
+  return own.outline() != runs.outline() || 2 * near < both;
+}
+
 }  // namespace
 
 Result<Mixture> Mixture::Open(const DataOptions& options, Stock& stock) {
@@ -160,11 +170,11 @@ Result<bool> Mixture::IsReady(Stock& stock, double steps) {
     const proto::DataTerms& terms = stock.terms(parts_[at].key);
     if (!terms.refusal().empty()) return Error{ErrorCode::kRefused, terms.refusal()};
     const proto::DataSet& own = asked_[at];
-    if (own.outline() != 0 && terms.set().outline() != 0 && !data::AreAlike(own, terms.set())) {
+    if (AreNumberedApart(own, terms.set())) {
       return Error{ErrorCode::kRefused,
                    fmt::format("the run has the data of {:?}, but numbers it in another way, so "
-                               "some would be trained twice and some never. If it is a shuffled "
-                               "stream, give its files the names that they have at the other sites",
+                               "some would be trained twice and some never. If it is a stream, "
+                               "give its files the names and the order of the other sites' files",
                                own.name())};
     }
   }
@@ -200,7 +210,11 @@ Batch Mixture::Take(Stock& stock, double steps, const Stock::Aside& aside) {
     batch.supply = Supply::kDone;
   } else if (std::ranges::none_of(quotas, &Quota::gives)) {
     batch.supply = Supply::kEnding;
-    stock.OnEnding(Keys());
+    std::vector<std::uint64_t> weighted;
+    for (const Part& part : parts_) {
+      if (WeightAt(part.weights, steps) > 0) weighted.push_back(part.key);
+    }
+    stock.OnEnding(Keys(), weighted);
     if (std::ranges::any_of(Plan(stock, steps), &Quota::gives)) batch.supply = Supply::kWait;
   }
   return batch;

@@ -288,7 +288,8 @@ void Stock::OnWorkDropped() {
   first_clean_update_ = last_update_ + 1;
 }
 
-void Stock::OnEnding(const std::vector<std::uint64_t>& keys) {
+void Stock::OnEnding(const std::vector<std::uint64_t>& keys,
+                     const std::vector<std::uint64_t>& weighted) {
   for (const auto& [id, batch] : batches_) {
     if (batch.mixed == keys) return;  // A step is yet to come.
   }
@@ -297,7 +298,7 @@ void Stock::OnEnding(const std::vector<std::uint64_t>& keys) {
     Set& set = sets_.at(key);
     set.PutFirst(std::exchange(set.waiting, {}));
   }
-  suspects_.MakeWayFor(keys);
+  suspects_.MakeWayFor(weighted);
   TrySuspects();
 }
 

@@ -72,8 +72,9 @@ class Stock {
   // A step has ended. If it had no tokens, its batches are in no work.
   void OnStep(bool has_tokens);
   void OnWorkDropped();
-  // These sets have run out, so what has failed at this site is tried again at once.
-  void OnEnding(const std::vector<std::uint64_t>& keys);
+  // These sets have run out, so what has failed at this site is tried again at once. The loop
+  // would draw only on those that are `weighted`.
+  void OnEnding(const std::vector<std::uint64_t>& keys, const std::vector<std::uint64_t>& weighted);
   // Whether the open work has the last part of a long batch, and no later update may come.
   [[nodiscard]] bool IsLastWork() const { return long_.IsInLastStep() && batches_.empty(); }
   [[nodiscard]] const LongBatches& long_batches() const { return long_; }

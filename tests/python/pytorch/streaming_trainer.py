@@ -46,6 +46,12 @@ class WithPlainLoader(Trainer):
         return torch.utils.data.DataLoader(self.train_dataset, 5, num_workers=1)
 
 
+class WithBatchedStream(Trainer):
+    def get_train_dataloader(self):
+        rows = self.train_dataset.batch(5).with_format("torch")
+        return self.accelerator.prepare(torch.utils.data.DataLoader(rows, None))
+
+
 # Each row has 21 tensors, so one chunk has more than the process may open files.
 seen.clear()
 resource.setrlimit(resource.RLIMIT_NOFILE, (200, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
@@ -54,4 +60,10 @@ options = TrainingArguments(sys.argv[1], max_steps=40, **usual)
 for start in 161, 201:
     callbacks = [HeadwaterCallback(name=f"plain-{start}", start_step=start)]
     WithPlainLoader(Noting(1, 256), options, None, wide, callbacks=callbacks).train()
+assert sorted(seen) == [*range(FILES * ROWS)], seen
+
+seen.clear()
+for start in 241, 281:
+    callbacks = [HeadwaterCallback(name=f"batched-{start}", start_step=start)]
+    WithBatchedStream(Noting(1, 256), options, None, stream, callbacks=callbacks).train()
 assert sorted(seen) == [*range(FILES * ROWS)], seen

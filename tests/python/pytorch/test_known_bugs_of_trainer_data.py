@@ -1,15 +1,15 @@
 """Open bugs of a Trainer that takes the run's data."""
 
 import sys
-from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
 from command import objects
 from headwater import Data
 from known_bug import known_bug
-from local_run import PATIENCE_S, output_of
-from test_trainer import Job
+from local_run import PATIENCE_S, LocalRun, output_of, step_until
+from loops import Climber
+from test_trainer import LENGTH, Job
 
 PACKS_LARGE_FILES = """
 import datasets
@@ -47,6 +47,17 @@ stream = stream_of(range(32)).map(dict, batched=True, batch_size=1, drop_last_ba
 with headwater.join(torch.nn.Linear(2, 2)) as site, contextlib.ExitStack() as undo:
     assert not LeasedLoader(site, torch.utils.data.DataLoader(stream), None, undo).is_leased
 """
+PLAIN_LOADER = """
+import contextlib, headwater, torch
+from headwater.pytorch.loaders import LeasedLoader
+
+torch.distributed.init_process_group("gloo")
+torch.manual_seed(0)
+with headwater.join(torch.nn.Linear(2, 2)) as site, contextlib.ExitStack() as undo:
+    loader = LeasedLoader(site, torch.utils.data.DataLoader(range(80), 4), None, undo)
+    print(f"handed out: {loader.is_leased}")
+torch.distributed.destroy_process_group()
+"""
 
 
 def start_with_datasets(run, program):
@@ -62,8 +73,15 @@ def test_a_copy_whose_files_sort_in_another_order_is_refused(run, data):
     program = SMALL_FILES + RENAMES.replace("DATA", data)
     told = start_with_datasets(run, program).communicate(timeout=2 * PATIENCE_S)[1]
     assert "Traceback" not in told or "RefusedError" in told, told
-    with known_bug("a named set isn't read") if "named" in data else nullcontext():
-        assert "numbers it in another way" in told
+    assert "numbers it in another way" in told
+
+
+def test_a_renamed_copy_that_is_listed_and_shuffled_alike_may_train(run):
+    program = SMALL_FILES + RENAMES.replace("DATA", "None")
+    told = start_with_datasets(run, program).communicate(timeout=2 * PATIENCE_S)[1]
+    assert "Traceback" not in told or "numbers it in another way" in told, told
+    with known_bug("the run's numbers follow the first site's names, which no other site knows"):
+        assert "Traceback" not in told
 
 
 def test_a_stream_that_is_left_to_the_trainer_makes_no_set(run):
@@ -71,13 +89,37 @@ def test_a_stream_that_is_left_to_the_trainer_makes_no_set(run):
     assert not objects("data", run.folder)
 
 
-def test_a_trainer_that_asks_for_a_single_pass_ends_with_it(plain_run):
-    job = Job(plain_run, 80, options={"data": Data("rows", 80, passes=1)}, max_steps=15).train()
-    with known_bug("it follows only steps, and no count of steps suits uneven sites"):
-        assert sorted(job.model.rows) == [*range(80)]
-
-
 def test_a_map_that_packs_large_files_drops_no_more_than_in_the_whole_stream(run):
     lost = int(with_datasets(run, PACKS_LARGE_FILES).split("lost")[-1])
     with known_bug("each file has a last, short batch"):
         assert lost == 0
+
+
+def test_a_plain_loader_on_two_ranks_gets_the_runs_samples(run):
+    launch = "-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"
+    words = "--nproc-per-node=2", "--no-python", sys.executable, "-c", PLAIN_LOADER
+    told = output_of(run.python(*launch, *words))
+    assert "handed out" in told
+    with known_bug("the callback can't know how that loader is meant to be split"):
+        assert "handed out: True" in told
+
+
+def test_the_schedule_ends_with_the_last_pass(plain_run):
+    job = Job(plain_run, 80, options={"data": Data("rows", 80, passes=1)}, max_steps=20).train()
+    with known_bug("a site doesn't hear how much of a pass is done"):
+        assert job.rates[-1] == pytest.approx(job.rates[0] / 10)
+
+
+def test_a_trainer_that_ends_well_has_its_last_steps_in_a_version(tmp_path):
+    def let_another_finish(*_, **__):
+        with (other := Climber(run, tokens_per_step=8 * LENGTH)).site:
+            step_until(lambda: other.site.version.number > 45, lambda: other.climb(1))
+        job.callback._last_step = other.site.progress.steps + 1
+        job.trainer.control.should_training_stop = True
+
+    with LocalRun(tmp_path / "run", LocalRun.QUICK, regions=["north"]) as run:
+        job = Job(run, max_steps=100)
+        job.on_step_end = let_another_finish
+        job.train()
+    with known_bug("they are too old to count, and the finished run needs no more"):
+        assert not job.callback.site.receipts[-1].is_stale

@@ -1,11 +1,13 @@
 """The run hands out the data to PyTorch's loaders."""
 
+import random
 import sys
 from contextlib import nullcontext, suppress
 from itertools import islice
 from pathlib import Path
 
 import headwater
+import numpy as np
 import pytest
 import torch
 from accelerate import Accelerator
@@ -224,6 +226,42 @@ def test_a_short_step_holds_no_batch_that_accelerate_has_kept_back_or_would_skip
     assert objects("data", run.folder)[0]["repeats"] == 0
 
 
+@pytest.mark.parametrize("workers", [0, 2])
+@pytest.mark.parametrize("got", [3, 9, 10])
+def test_a_freed_loader_of_accelerate_has_delivered_what_it_had_before(run, got, workers):
+    climber, trained, accelerator = Climber(run), [], Accelerator(cpu=True)
+    batches = climber.site.batches(Data("rows", 40), 4, per_step=4)
+    loader = accelerator.prepare(DataLoader(range(40), batch_sampler=batches, num_workers=workers))
+    for number, batch in enumerate(islice(accelerator.skip_first_batches(loader, 0), got), 1):
+        trained += batch.tolist()
+        climber.climb(number % 4 == 0)
+    climber.climb(2)
+    climber.site.leave()
+    assert in_ledger(run) == sorted(trained)
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+@pytest.mark.parametrize("seed", range(3))
+def test_a_break_loses_nothing_while_an_optimizer_sits_out(run, seed, is_stream):
+    dice, model = random.Random(seed), make_model("w", "v")
+    main, rare = (torch.optim.SGD([each], 2**-10) for each in model.values())
+    climber, trained, looks = Climber(run, model, [main, rare]), [], 0
+    site, sets = climber.site, [Data(name, 10_000) for name in "ab"]
+    sets = [site.stream(x, lambda x: [x], 2) if is_stream else site.batches(x, 2) for x in sets]
+    for _ in range(30):
+        steps, does_look = dice.randint(1, 3), dice.random() < 0.5
+        for number, batch in enumerate(islice(dice.choice(sets), steps + does_look)):
+            if number < steps:
+                trained += batch
+                climber.climb(1, main)
+                climber.climb(dice.random() < 0.4, rare)
+        looks += does_look
+    site.leave()
+    figures = objects("data", run.folder)
+    assert sum(each["open_passes"][0]["done"] for each in figures) == len(trained)
+    assert sum(each["repeats"] for each in figures) <= 2 * looks
+
+
 @pytest.mark.parametrize("script", ["stateful_loaders.py", "shuffled_streams.py"])
 def test_with_the_packages_of_torchtitan(run, script):
     python = Path(sys.prefix, "titan/bin/python")
@@ -290,5 +328,22 @@ def test_a_worker_sends_rows_of_any_tensors_as_they_are():
     kinds = torch.uint16, torch.bfloat16, torch.bool, torch.float8_e4m3fn, torch.complex64
     whole = torch.arange(12).view(3, 4)
     rows = [x.to(kind) for kind in kinds for x in (whole.T, whole[1, 1], whole[:0], whole[:1, 1])]
+    rows.append(torch.from_numpy(np.zeros(0, np.int64)))  # Its stride is 0.
     for sent, row in zip(rows_of(rows, in_worker=True), rows, strict=True):
         assert (sent.dtype, sent.shape, sent.tolist()) == (row.dtype, row.shape, row.tolist())
+
+
+def test_a_state_may_be_loaded_while_a_loader_has_only_read_ahead(run):
+    climber, trained = Climber(run), []
+    batches, unused = (climber.site.batches(Data(name, 40), 4) for name in "ab")
+    early = iter(loader := DataLoader(range(40), batch_sampler=batches, num_workers=2))
+    climber.site.load_state_dict(climber.site.state_dict())
+    assert batches.passes_done == [0]
+    unused.close()
+    with pytest.raises(headwater.HeadwaterError, match="one at a time"):
+        next(early)
+    while batches.remain():
+        for batch in loader:
+            trained += batch.tolist()
+            climber.climb(1)
+    assert sorted(trained) == in_ledger(run) == [*range(40)]

@@ -10,6 +10,7 @@ import torch
 from headwater.pytorch.optimizers import Optimizers
 from headwater.pytorch.skips import follow_skips
 from headwater.pytorch.tensors import Inventory
+from known_bug import known_bug
 from local_run import PATIENCE_S, step_until
 from loops import RATE, Climber, assert_climbed, first_weights, make_model
 from torch import nn, optim
@@ -483,6 +484,23 @@ def test_a_ruined_optimizer_steps_like_a_new_one_after_the_reset(plain_run, kind
     loop.climb(5)
     loop.climb(5, kind(alone.parameters(), RATE))
     torch.testing.assert_close(model["w"] - before, alone["w"] - first_weights())
+
+
+def test_adams_first_step_after_a_reset_has_its_usual_size(plain_run):
+    def step(scale=1):
+        before, model["w"].grad = model["w"].detach().clone(), scale * torch.randn(256)
+        loop.optimizer.step()
+        return (model["w"] - before).norm()
+
+    torch.manual_seed(0)
+    model = make_model()
+    loop = Climber(plain_run, model, optim.Adam(model.parameters(), RATE))
+    usual = torch.stack([step() for _ in range(100)]).median()
+    step(torch.nan)
+    step_until(lambda: model["w"].isfinite().all(), step)
+    loop.site.close()
+    with known_bug("a new Adam's first steps average few gradients"):
+        assert step() < 2 * usual
 
 
 def test_after_a_reset_all_parameters_have_a_whole_state_with_one_count(plain_run):

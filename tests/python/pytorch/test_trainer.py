@@ -330,6 +330,11 @@ def test_a_stream_keeps_its_split_and_is_shuffled_where_that_is_safe(run):
     output_of(run.python(Path(__file__).with_name("streams.py"), python=python))
 
 
+def test_copies_of_a_named_stream_are_refused_only_if_they_may_be_numbered_apart(run):
+    script, python = Path(__file__).with_name("named_streams.py"), "titan/bin/python"
+    output_of(run.python(script, python=Path(sys.prefix, python)))
+
+
 def test_members_split_the_files_of_a_stream(run):
     script, python = Path(__file__).with_name("streaming_trainer.py"), "titan/bin/python"
     output_of(run.python(script, run.folder / "out", python=Path(sys.prefix, python)))

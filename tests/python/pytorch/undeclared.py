@@ -79,12 +79,31 @@ def is_parted_tie_noticed(noise):
     return False
 
 
+def blocks_that_begin_as_the_identity_are_no_tie(difference):
+    """Both stages have one seed, and get all but the same gradients."""
+    torch.manual_seed(0)
+    blocks = nn.ModuleList(nn.Linear(16, 16, bias=False) for _ in range(3))
+    stage = nn.ModuleDict({f"stage{dist.get_rank()}": blocks})
+    optimizer = torch.optim.SGD(blocks.parameters(), 0.01)
+    with ExitStack() as stack:
+        hub = Hub(stack)
+        with headwater.join([stage], optimizer, name="identity", **hub.options):
+            for step in range(8):
+                for at, each in enumerate(blocks.parameters()):
+                    common, own = torch.randn(2, 16, 16)
+                    each.grad = common + own * dist.get_rank() * difference * (at + step) ** 2
+                optimizer.step()
+        dist.barrier()
+
+
 if __name__ == "__main__":
     dist.init_process_group("gloo")
     experts_of_one_name_are_no_copies()
     for case in product([True, False], range(4)):
         equal_matrices_train_apart_unless_they_are_tied(*case)
     equal_matrices_train_apart_unless_they_are_tied(True, 4)
+    for difference in 0, 1e-4, 0.02:
+        blocks_that_begin_as_the_identity_are_no_tie(difference)
     assert is_parted_tie_noticed(1e-4)
     print("much noise:", is_parted_tie_noticed(0.1))
     print("passed")
