@@ -76,7 +76,7 @@ The audit's P5 failed in the same run, which led to [a bug](bugs/busy-hub-keeps-
 
 ## Three runs of one commit
 
-All of CI ran three times on 3180de6e. It passed twice on a quiet machine. The third run shared its 32 cores with other work, at a load of 150 to 340, and three tests failed.
+CI ran three times on 3180de6e. It passed twice on a quiet machine. The third run shared its 32 cores with other work, at a load of 150 to 340, and three tests failed. We stopped it after its tests, with clang-tidy and the short sanitizers unfinished.
 
 - `Shifts.AKeptModelThatDiffersFromASitesIsNoticedAndReplacesIt` had a race of its own. A site reports a model before its worker has added that to the site's copy, and the test read the copy at once.
   With the worker delayed by half a second, it failed with the very same values. It now waits until the copy has the bits that it must have.
