@@ -14,6 +14,7 @@ proto::DeltaHeader& Outbox::Add(const DeltaId& id, const ClosedDelta& work) {
   // The ledger judges a region's deltas in order, so a gap would hold up all after it.
   HW_CHECK(id.incarnation != 0 &&
            (unjudged_.empty() || unjudged_.back().id().sequence() + 1 == id.sequence));
+  newest_sequence_ = id.sequence;
   proto::DeltaHeader& header = unjudged_.emplace_back();
   *header.mutable_id() = ToProto(id);
   header.set_base(work.base);
@@ -54,7 +55,7 @@ Outbox::Settled Outbox::Settle(VersionNumber version, bool anew) {
     kept = std::min(kept, settled_by_.begin()->second.kept);
     settled_by_.erase(settled_by_.begin());
   }
-  if (anew && !unjudged_.empty()) settled_sequence_ = unjudged_.back().id().sequence();
+  if (anew) settled_sequence_ = newest_sequence_;
   return {settled_sequence_, kept};
 }
 

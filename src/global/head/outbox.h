@@ -36,6 +36,7 @@ class Outbox {
   // For each version not yet adopted, the last sequence that it or an earlier entry judged.
   std::map<std::uint64_t, Settled> settled_by_;
   std::uint64_t settled_sequence_ = 0;
+  std::uint64_t newest_sequence_ = 0;
 };
 
 }  // namespace headwater
