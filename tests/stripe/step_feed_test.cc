@@ -66,5 +66,24 @@ TEST_F(StepFeedTest, ItForgetsTheVersionsThatItNoLongerNeeds) {
   for (std::uint64_t version = 1; version < 2500; ++version) ASSERT_FALSE(book_.Has(version));
 }
 
+TEST_F(StepFeedTest, ARestoreFromBeforeARestripeIsFetchedByNameThoughItsSourceIsForgotten) {
+  AddVersions(200);
+  Exchange();
+  ASSERT_FALSE(book_.Has(7));
+  proto::StripeOrders orders;
+  proto::ChosenStep& restore = *orders.add_steps();
+  restore.set_version(200);
+  restore.set_restores(7);
+  *restore.mutable_checkpoint() = *restore.mutable_part()->mutable_name() = ToProto(Digest{2, 7});
+  book_.Take(orders);
+
+  const WantedPayload wanted = book_.Step(200);
+  EXPECT_EQ(wanted.id.name, (Digest{2, 7}));
+  EXPECT_EQ(wanted.id.kind, PayloadKind::kCheckpoint);
+  EXPECT_EQ(wanted.id.version, 7);
+  EXPECT_FALSE(wanted.payload.has_name());
+  EXPECT_EQ(wanted.payload.bytes(), book_.checkpoint_bytes());
+}
+
 }  // namespace
 }  // namespace headwater

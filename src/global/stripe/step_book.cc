@@ -55,8 +55,12 @@ std::optional<std::uint64_t> StepBook::version() const {
 
 WantedPayload StepBook::Step(std::uint64_t version) const {
   const Entry& entry = at(version);
-  if (LacksDigest(version)) return CheckpointByName(entry.restores);
   WantedPayload step{.id = StepId(entry.name, version, entry.restores, layout_->shards())};
+  // As CheckpointByName, but the version that it restores may not be in the book.
+  if (LacksDigest(version)) {
+    step.payload.set_bytes(checkpoint_bytes());
+    return step;
+  }
   *step.payload.mutable_name() = ToProto(entry.name);
   *step.payload.mutable_digest() = ToProto(entry.sealed.digest);
   step.payload.set_bytes(entry.sealed.bytes);
