@@ -1,4 +1,4 @@
-# A returning hub still lacked older entries after 90 s (open)
+# A returning hub still lacked older entries after 90 s
 
 **Found by** `headwater-sim --kind hubs --voters --seeds 89`, at 6859ce46.
 
@@ -8,6 +8,10 @@ It asked each of its four peers in turn, asked for no entry during 49 s, and the
 **Cause,** from the trace. A request times out after 2 s at first, and on those full links one answer took about 5 s. So within 9 s the hub had asked all four peers for the same 35 entries.
 Nothing withdraws a request. The hub's probes and its last request then waited behind about eleven stale answers at each peer. The links carried about what the thinnest budget leaves for old entries.
 
-**Left to try.** Withdraw a request that has timed out, as the fetcher of shards does. Counting the time from a peer's last answer would not do, since three peers were asked before any answer came.
+**Fix.** A request now has 16 s from the start, which was the most that it could grow to. Only a peer that has just answered a probe is asked, so the long wait is rarely for a dead one.
 
-**Test.** None. Three commits later the seeds were drawn anew, and seeds 1 to 200 pass at b129b651. Another draw may fail the suite.
+**Turned down.** Withdrawing a request that has timed out. An answer that takes longer than the limit would then never come. Counting the time from a peer's last answer would not do, since three peers were asked before any answer came.
+
+**Test.** `Fetching.OlderEntriesAreAskedForOnceThoughEachAnswerTakesSeconds`, in which each entry was asked for three times. `Fetching.OlderEntriesComeFromAnotherPeerIfTheFirstFallsSilent` covers the other side.
+
+**Cost.** A peer that dies in the midst of an answer holds its chapters up for 16 s, where it was 2 s at first.

@@ -11,7 +11,8 @@ constexpr std::uint64_t kLeastWindow = 32;
 constexpr std::uint64_t kMostWindow = 16 * kChapterEntries;
 // A window grows until answers wait this long, for the link's credit or for either disk.
 constexpr Duration kMostQueued = 500ms;
-constexpr Duration kLongestPatience = 16s;
+// No request is withdrawn. So asking another peer sooner would fill a slow link with copies.
+constexpr Duration kPatience = 16s;
 constexpr Duration kTimeToWork = 10s;  // A region may have no sites.
 constexpr std::size_t kMostDrafts = 40;
 
@@ -40,11 +41,8 @@ void Backfill::OnEntries(RegionId from, const Message::Entries& entries, Instant
   if (entries.stored_from() == 0) return;
   Source& source = sources_.try_emplace(from, Source{.window = kLeastWindow}).first->second;
   if (entries.stored().empty()) return;
-  if (const auto request = source.requests.extract(entries.stored_from())) {
+  if (const auto request = source.requests.extract(entries.stored_from()))
     source.Pace(request.mapped(), now);
-  } else {
-    patience_ = std::min(2 * patience_, kLongestPatience);
-  }
   const auto draft = drafts_.find(acceptor_.ledger().ChapterOf(entries.stored_from()));
   if (draft == drafts_.end()) return;
   std::vector<std::string>& all = draft->second.entries;
@@ -96,7 +94,7 @@ void Backfill::Advance(bool leaderless, Instant now) {
 void Backfill::Probe(Instant now) {
   std::erase_if(sources_, [&](const auto& source) {
     return std::ranges::any_of(source.second.requests, [&](const auto& request) {
-      return now > request.second.sent_at + patience_;
+      return now > request.second.sent_at + kPatience;
     });
   });
   if (now < probe_at_) return;

@@ -55,8 +55,7 @@ class Backfill {
   bool has_link_ = false;                  // The region's return no longer needs it.
   std::map<std::uint64_t, Draft> drafts_;  // By chapter.
   std::map<RegionId, Source> sources_;
-  Duration patience_ = 2 * kFetchTimeout;  // It grows when answers come after it.
-  std::optional<Instant> holds_since_;     // The newest version.
+  std::optional<Instant> holds_since_;  // The newest version.
   Instant probe_at_;
   Instant store_at_;  // After a failure.
 };

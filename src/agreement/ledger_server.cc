@@ -23,7 +23,9 @@ void ServeManifests(Acceptor& acceptor, RegionId to, const Message::Fetch& fetch
   }
   if (bytes == 0 && fetch.count() != 0 && acceptor.voted().index() == fetch.first_index())
     entries.set_vote(acceptor.record().accepted().manifest());
-  if (std::min(bytes, most) > kBatchBytes) return acceptor.SendBulk(to, message);
+  // The peer may ask again before a large entry is through, and only bulk is then not sent again.
+  const bool has_large_entry = bytes > 0 && entries.manifests().rbegin()->size() > kBatchBytes;
+  if (has_large_entry || std::min(bytes, most) > kBatchBytes) return acceptor.SendBulk(to, message);
   if (bytes > 0 || !entries.vote().empty()) acceptor.Send(to, message);
 }
 

@@ -50,6 +50,10 @@ class ScriptedCluster {
       mended.insert(entries.begin(), entries.end());
     }
     void Send(RegionId to, const Message& message) override { cluster_.Post(self_, to, message); }
+    void SendBulk(RegionId to, const Message& message) override {
+      ++cluster_.bulk_messages;
+      Send(to, message);
+    }
     bool Holds(const proto::Manifest* next) override {
       return holds_base && (next == nullptr || !lacks.contains(NameOf(*next)));
     }
@@ -168,6 +172,7 @@ class ScriptedCluster {
   std::string TakeTranscript() { return std::exchange(transcript_, "\n"); }
 
   std::set<RegionId> removed;
+  int bulk_messages = 0;
   Duration delay = std::chrono::milliseconds(100);
   // Sees every message, and returns whether it is lost.
   std::function<bool(RegionId from, RegionId to, const Message&)> loses;
