@@ -109,6 +109,8 @@ Result<LedgerScan> ScanLedger(FileSystem& files, const Path& folder, ScanFrom fr
   while (auto entry = scan.salvaged.extract(scan.size() + 1))
     scan.manifests.push_back(std::move(entry.mapped()));
   scan.damaged_entries |= !scan.salvaged.empty() || scan.lost_snapshot;
+  scan.needs_old_snapshot =
+      label && !scan.lost_snapshot && label->form != kSnapshotForm && scan.size() < label->index;
   scan.unread = reader->unread();
   scan.owner = DiskOwner::From(start);
   scan.damaged_start |= scan.exists && !scan.owner;

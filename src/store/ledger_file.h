@@ -27,6 +27,7 @@ struct LedgerScan {
   Status unread;                       // A read that failed.
   LedgerSnapshot snapshot;
   bool lost_snapshot = false;
+  bool needs_old_snapshot = false;  // Only one of another release's form gets past a lost entry.
   std::set<std::uint64_t>
       chapters;  // Those before the snapshot that have a file, and whole later ones.
   // The chapters that the hub passed over with a peer's snapshot. Some may have come since. Any

@@ -115,6 +115,15 @@ Result<std::unique_ptr<Store>> Store::Open(const Path& data_dir, const Path& run
                                            const DiskOwner& owner, FileSystem& files) {
   auto claimed = ClaimFolder(files, data_dir, owner);
   HW_TRY(claimed);
+  // A start converts the disk, so the release that can still use it would refuse it.
+  if (claimed->scan.ledger.needs_old_snapshot && owner.regions == owner.region) {
+    return Error{ErrorCode::kRefused,
+                 fmt::format("{} has lost entry {} of its ledger, and the run has no other hub to "
+                             "mend it. Only the release that wrote this disk can go on without "
+                             "that entry. Export the model with that release, and start a new run "
+                             "with `headwater init --from`",
+                             data_dir.string(), claimed->scan.ledger.size() + 1)};
+  }
   HW_TRY(MakeFolders(files, runtime_dir));
   std::unique_ptr<Store> store(
       new Store(files, std::move(claimed->lock), data_dir, claimed->owner, runtime_dir));

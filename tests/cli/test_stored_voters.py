@@ -3,17 +3,20 @@
 import ctypes
 import shutil
 import struct
+from contextlib import nullcontext
 from pathlib import Path
 
 import numpy as np
 import pytest
 from command import eventually, objects, output
 from headwater import ArraySite
+from headwater_lab.running.rot import flip
 from hubs import SharingHubs
+from known_bug import known_bug
 from local_run import step_until
 
 STORED = Path(__file__).resolve().parent / "stored"
-ORIGIN, REGION, MARK, SPACER = -6, -2, -2, -7  # Tags, as in docs/internals/formats.md.
+ORIGIN, REGION, ALL, MARK, SPACER = -6, -2, -3, -2, -7  # Tags, as in docs/internals/formats.md.
 SECTOR = 4096
 # The run's name, its regions, the shapes of its tensors, and its buffers.
 RUNS = {
@@ -134,3 +137,20 @@ def test_a_new_region_is_promoted_and_its_vote_carries_the_run(tmp_path, name):
     for region in (*regions, "polar"):
         [found] = objects("verify", tmp_path / "data" / region)
         assert found["ok"], found["problems"]
+
+
+@pytest.mark.parametrize("regions", [["north"], ["north", "south"]], ids=["alone", "with-a-peer"])
+def test_an_upgrade_leaves_a_disk_alone_if_no_hub_can_mend_its_old_entry(tmp_path, regions):
+    with SharingHubs(tmp_path, regions=regions, options=["--run=test"]) as hubs:
+        for region in regions:
+            install(STORED / "format-4", disk := tmp_path / "data" / region, "test", region)
+            for file in disk.glob("*.hw"):
+                relabel(file, {ALL: ", ".join(regions).encode()})
+            (disk / "regions").unlink()
+            flip(disk / "chapters/000000.hw", 20_000)
+        before = {file: file.read_bytes() for file in disk.rglob("*.hw")}
+        hub = hubs.serve(region)
+        eventually(lambda: hub.poll() is not None or hubs.status(region).get("ledger_size"))
+        with known_bug("a peer may have that entry") if regions[1:] else nullcontext():
+            assert {file: file.read_bytes() for file in disk.rglob("*.hw")} == before
+        assert "Export the model with that release" in hubs.log(region)
