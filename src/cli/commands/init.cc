@@ -198,11 +198,15 @@ Status InitFromBackup(InitArguments arguments) {
         OtherSettings(WithVotesOf((*backup)->config, earlier->config), cluster->config);
     if (by_folder != others) NoteOtherSettings(by_folder, earlier->dir);
   }
-  if (earlier && (*backup)->record.revocations().empty()) {
+  if ((*backup)->record.ledger_size() == 0) {
     fmt::print(
-        "note: the backup lists no revocations, and one of 0.3.0 never does. If {} is an old copy, "
-        "revoke again whoever was revoked since\n",
-        earlier->dir.string());
+        "note: a backup of 0.3.0 has no quarantines. Set them again before the sites start\n");
+    if (earlier) {
+      fmt::print(
+          "note: it has no revocations either. If {} is an old copy, revoke again whoever was "
+          "revoked since\n",
+          earlier->dir.string());
+    }
   }
   if (earlier) HW_TRY(TakeCredentials(*cluster, *earlier));
   HW_TRY(WriteNew(cluster->dir / kClusterFile, text, Readers::kAnyone));
