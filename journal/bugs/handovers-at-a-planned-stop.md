@@ -59,6 +59,7 @@ The spares and c hear the same in both cases, so going on would fork the second.
 
 A planned stop can still lead there. With two stripes and one spare, we stopped each region's head and worker together, and started only the workers again. The run stalled in three of three trials.
 The heads left without a turn, as their hubs were ending, and each warned that its disk was still needed. Each returning worker then freed its spare to take stripe 0. In the trial that started the old heads, versions came 3 s later.
+`test_one_spare_each_goes_on_when_only_the_workers_return_after_a_stop` is expected to fail for this.
 
 **Test.** `test_spares_go_on_with_no_refused_work_when_all_heads_are_asked_to_stop_at_once`, and a third of the simulator's seeds with spares, which stop any set of heads beside a change of voters.
 Also `test_spares_carry_a_drain_on_through_a_stop_and_a_crash_until_it_is_resumed` and `test_versions_go_on_when_heads_return_that_were_all_stopped_at_once`.

@@ -14,9 +14,9 @@ The hub answered with zeros, as for a version from before digests were recorded,
 - No reader skips its check any more. If the hub has no digest, the reader takes it from a first read, and checks each further read against that.
 
 The second part is needed because the ledger can still have a gap. A leader that is far behind attests only the versions that a majority happened to report.
-The simulator showed one such gap in 340 seeds. Such a version is checked against a second computation of its hub, and not against a majority's.
+The simulator showed one such gap in 340 seeds. `Digests.KnownBugEveryVersionHasOneUnderALeaderThatIsFarBehind` loses a tenth of the messages under such a leader, and is expected to fail. Such a version is checked against a second computation of its hub, and not against a majority's.
 
-**Turned down.** Reports that list every unattested digest would close most of those gaps, but not one that a hub sleeps through. An errand in which the hub computes the digest
+**Turned down.** Reports that list every unattested digest would close most of those gaps, but not one that a hub sleeps through. Taking one voter's word, once a later version of its has matched, needs proof that it loaded nothing between. A wrong digest in the ledger would have every hub rebuild for ever, which is worse than none. An errand in which the hub computes the digest
 would make `hold` fail or wait for minutes with a large model.
 
 **Tests.** `Digests.EveryVersionHasOneAfterAllHubsHaveCrashed`, which was expected to fail, and `ReaderTest.AVersionThatTheLedgerHasNoDigestForIsCheckedAgainstAFirstRead`. The finder's script passes.

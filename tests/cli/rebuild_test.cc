@@ -127,6 +127,13 @@ TEST_F(RebuildTest, ChaptersThatASnapshotPassedOverAreNoDamage) {
   EXPECT_EQ(rebuilt_.lacked_chapters, 2);
 }
 
+TEST_F(RebuildTest, KnownBugAStartWithoutASnapshotDoesNotHoldAllEntriesInMemory) {
+  ChooseUpTo(2 * kChapterEntries + 2);
+  const Result<JournalScan> scan = ScanJournal(disk_, kData, ScanFrom::kSnapshot);
+  ASSERT_TRUE(scan.ok());
+  KnownBug([&] { EXPECT_LT(scan->ledger.manifests.size(), 2 * kChapterEntries); });
+}
+
 TEST_F(RebuildTest, KnownBugFiledChaptersAreNotAllHeldInMemory) {
   ChooseUpTo(2 * kChapterEntries + 2);
   ASSERT_TRUE(ledger_.File(store_->journal()).ok());

@@ -214,6 +214,32 @@ def test_spares_go_on_when_the_heads_of_most_voters_stop_at_once(make):
         assert spare["voting"]
 
 
+def test_one_spare_each_goes_on_when_only_the_workers_return_after_a_stop(make):
+    cluster = make(2, 1)
+    cluster.train()
+    for region in "east", "west":
+        cluster.serve(region, 2)
+        eventually(lambda own=region: cluster.status(own).get("spares_up"))
+    cluster.stop("oslo")
+    output("drain", cluster.folder)
+    for region in cluster.regions:
+        cluster.stop(cluster.machine(region, 1))
+        cluster.processes[region].terminate()
+    for region in cluster.regions:
+        cluster.processes[region].wait(120)
+    for region in cluster.regions:
+        cluster.serve(region, 1)
+
+    def outcome():
+        hub = cluster.status()
+        ended = hub.get("voting") or "recovery can't finish" in hub.get("waiting_for", "")
+        return hub.get("machine") and ended and hub
+
+    head = eventually(outcome)
+    with known_bug("the heads left with no spare free, and their votes are on their disks alone"):
+        assert head["voting"]
+
+
 def test_versions_go_on_when_heads_return_that_were_all_stopped_at_once(make):
     cluster = make(1, 1)
     train_with_spares_everywhere(cluster)

@@ -2,6 +2,7 @@
 
 import random
 import shutil
+import signal
 import tomllib
 
 import pytest
@@ -78,28 +79,36 @@ def test_no_disk_is_served_once_the_run_has_been_started_over(tmp_path):
         hubs.begin("east")
 
 
-@pytest.mark.parametrize("restored", ["disk", "volume", "machine"])
+@pytest.mark.parametrize("restored", ["disk", "volume", "volume and site", "machine"])
 def test_a_cut_off_hub_refuses_a_disk_of_an_earlier_start_with_the_same_file(tmp_path, restored):
     with Hubs(tmp_path, SETTINGS, regions=["north", "east"], non_voters=["east"]) as hubs:
         mark = hubs.home("east") / "formatted" / "east@history"
         mark.parent.mkdir(exist_ok=True)  # As the package does.
         hubs.begin("east")
         first = eventually(lambda: mark.exists() and mark.read_text())
-        hubs.kill(*hubs.processes)
+        if restored == "volume and site":
+            hubs.site("old", "east")
+            eventually(lambda: hubs.events("old", "model"))
+            hubs.processes["old"].send_signal(signal.SIGSTOP)
+            hubs.advance("east")
+        running = "north", "east", "oslo"
+        hubs.kill(*running)
         disk = hubs.home("east") / "data"
         old = disk.rename(tmp_path / "old")
         shutil.rmtree(hubs.home("north") / "data")
         output("format", hubs.home("north"), "--region=north", "--again")
         hubs.begin("east")
         eventually(lambda: mark.read_text() != first)
-        hubs.kill(*hubs.processes)
+        hubs.kill(*running)
         for folder in (disk, tmp_path / "east.run"):
             shutil.rmtree(folder)
         old.rename(disk)
         if restored == "machine":
             mark.write_text(first)
-        if restored == "volume":  # A pod has nothing else that lasts.
+        if restored.startswith("volume"):  # A pod has nothing else that lasts.
             shutil.rmtree(mark.parent)
+        if restored == "volume and site":
+            hubs.processes["old"].send_signal(signal.SIGCONT)
         hub = hubs.serve("east")
         hubs.site("late", "east")
         if restored == "volume":
@@ -286,7 +295,7 @@ def test_regions_keep_their_budgets_and_every_other_difference_is_named(trunk, t
 
     budgets, said = init("same")
     assert budgets == [7, 50, 1000]
-    assert "the backup lists no revocations" in said
+    assert "0.3.0" not in said
     assert "other values of beat, replica of west, budget_mbit_s of lima;" in said
     budgets, said = init("given", "--budget-mbit-s=50")
     assert budgets == [50, 50, 50]

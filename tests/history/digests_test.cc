@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "history/scripted_run.h"
+#include "main/known_bug.h"
 
 namespace headwater::sim {
 namespace {
@@ -23,6 +24,26 @@ TEST(Digests, EveryVersionHasOneAfterAllHubsHaveCrashed) {
   for (std::uint64_t version = 0; version + 2 < run.version(); ++version)
     unknown += run.head(0).VersionAt(version)->version.digest == Digest() ? 1 : 0;
   EXPECT_EQ(unknown, 0);
+}
+
+TEST(Digests, KnownBugEveryVersionHasOneUnderALeaderThatIsFarBehind) {
+  int unknown = 0;
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    ScriptedRun run({.seed = seed});
+    for (const RegionId region : {0, 1, 2}) run.config(region).beat = BeatKind::kFastest;
+    ASSERT_TRUE(run.Advance(5));
+    Machine& leader = run.world().machine(run.head(0).agreement().leader().value_or(0));
+    leader.model_job_delay = std::chrono::seconds(5);
+    ASSERT_TRUE(run.Advance(30));
+    run.world().weather().loss = 0.1;  // So some versions are in one hub's reports only.
+    run.Pass(30);
+    run.world().weather().loss = 0;
+    leader.model_job_delay = {};
+    ASSERT_TRUE(run.Advance(3) && run.Drain());
+    for (std::uint64_t version = 0; version + 2 < run.version(); ++version)
+      unknown += run.ledger().Attested(version) ? 0 : 1;
+  }
+  KnownBug([&] { EXPECT_EQ(unknown, 0); });
 }
 
 }  // namespace
