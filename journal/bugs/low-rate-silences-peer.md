@@ -15,7 +15,13 @@ has weights of 0.1, beside which its bad update is unlikely.
 
 **Cost.** Of two members that start together with small steps, as in fine-tuning, one with too high a rate is no longer limited. `status` still names a size that stands out.
 
-**What stays.** A sound member that joins its only, mistaken peer later is still limited, since it looks just like a mistaken one that joins a sound run:
+**A site that joins later** was still limited, even where other regions had its rate. They are now the third member: each version tells a head the size of the other regions' updates, unless the leader limited them.
+If a site's only peer is over 5 times below that, both as noise and as steps that agree, the site is measured by the other regions. They only ever acquit, and with any smaller gap nothing changes.
+Taking the median of the three was not built, since the other regions' short updates would then give room to a long one with a wrong rate.
+The tests are `SizeLimit.Outsiders*` and `test_another_region_vouches_for_a_site_whose_only_neighbours_rate_is_far_too_low`.
+The cost is that a burst in such a region passes up to 5 times the other regions' size.
+
+**What stays.** In a run of only two sites, or among only two regions, a sound member that joins its mistaken peer later is still limited, since it looks just like a mistaken one that joins a sound run:
 `SizeLimit.KnownBugASoundLateMemberIsNotLimitedByItsOnlyPeersLowRate` is expected to fail. [The manual](../../docs/concepts.md#what-work-weighs) states this.
 
 No rule that sees only sizes can get both right. In these runs of `window`, a site joins at step 200 with 100 times its peer's rate. Only the first weights differ.

@@ -47,6 +47,11 @@ double StepSize::For(double steps) const {
   return std::max(if_agreeing * steps, if_noise * std::sqrt(steps));
 }
 
+bool StepSize::IsFarBelow(const StepSize& other) const {
+  return kTimesExpected * if_agreeing < other.if_agreeing &&
+         kTimesExpected * if_noise < other.if_noise;
+}
+
 StepSize UsualSize(std::span<const StepSize> members) {
   std::vector<double> if_agreeing;
   std::vector<double> if_noise;

@@ -16,6 +16,8 @@ struct StepSize {
   static StepSize Of(double size, double steps);
   // The larger of the two sizes that so many such steps could have.
   [[nodiscard]] double For(double steps) const;
+  // Whether that would be limited beside this, however long the pieces of either are.
+  [[nodiscard]] bool IsFarBelow(const StepSize& other) const;
 };
 
 // The lower median of those that aren't zero. So of two members the smaller sets the size, and a

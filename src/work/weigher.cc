@@ -85,7 +85,7 @@ bool Weigher::Stays(const std::string& member, const Expected& expected) const {
 }
 
 Weigher::Testimony Weigher::Hear(const Expected& expected) const {
-  Testimony heard;
+  Testimony heard{.outsiders = outsiders_};
   std::vector<StepSize> sizes;
   std::vector<StepSize> pasts;
   for (const auto& [name, member] : members_) {
@@ -136,6 +136,7 @@ double Weigher::Limit(const Contribution& work, Member& member, const Testimony&
     const double peak = peers_pause ? testimony.peak : 0;
     return witnesses.empty() && peak == 0 ? 1 : limit.JudgeAlone(piece, peak, testimony.steps);
   }
+  if (peers == 1 && usual.IsFarBelow(testimony.outsiders)) usual = testimony.outsiders;
   limit.CompareWithPeers(piece, usual);
   if (peers == 1) {
     const Member* peer = witnesses.front() == &member ? witnesses.back() : witnesses.front();

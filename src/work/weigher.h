@@ -50,6 +50,9 @@ class Weigher {
   void Recall(const Contribution& work);
   // Forgets all but the limits, as if it had recalled those.
   void StartOver();
+  // The usual size of those who work now under other Weighers, or zeros. They settle which of two
+  // members is right, but only ever acquit.
+  void SetOutsiders(const StepSize& size) { outsiders_ = size; }
   [[nodiscard]] SizeLimit LimitOf(const std::string& member) const;
 
   // Adds work to the open round.
@@ -85,6 +88,7 @@ class Weigher {
     std::vector<const Member*> witnesses;  // Those whose sizes count.
     StepSize usual;
     StepSize usual_past;
+    StepSize outsiders;
     // The rest is of the members whose last work counted in full.
     StepSize largest;  // Of the witnesses.
     bool some_are_away = false;
@@ -107,6 +111,7 @@ class Weigher {
 
   Expected stays_;
   std::map<std::string, Member> members_;
+  StepSize outsiders_;
   // What one of each unit is worth. Units differ only until sites have learnt the run's.
   std::map<Unit, double> worth_;
   std::uint64_t round_ = 0;

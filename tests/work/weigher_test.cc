@@ -316,6 +316,12 @@ class Members {
     return counts;
   }
 
+  // They work at this rate, in pieces of so many steps.
+  void SetOutsiders(double rate, double steps = 2) {
+    weigher_.SetOutsiders(
+        StepSize::Of(1e-5 * rate * (steps_agree ? steps : std::sqrt(steps)), steps));
+  }
+
   void ReplaceWeigher() {
     const Weigher old = std::exchange(weigher_, Weigher());
     for (std::size_t at = 0; at < rates.size(); ++at)
@@ -333,6 +339,43 @@ class Members {
   Instant now_;
   Weigher weigher_;
 };
+
+TEST(SizeLimit, OutsidersSettleWhetherALateMemberOrItsOnlyPeerIsWrong) {
+  for (const auto& [outsiders, limited] : {std::pair(100, 0), {1, 40}, {4, 40}, {0, 40}}) {
+    Members all(2);
+    all.SetOutsiders(outsiders);
+    all.rates = {1, 0};
+    all.Limited(100);
+    all.rates[1] = 100;
+    EXPECT_THAT(all.Limited(40), ElementsAre(0, limited)) << outsiders;
+    all.SetOutsiders(100);
+    EXPECT_THAT(all.Limited(40), Each(0)) << outsiders;
+    all.SetOutsiders(0);
+    EXPECT_THAT(all.Limited(40), Each(0)) << "they have left";
+    all.rates[1] = 2000;
+    all.SetOutsiders(100);
+    EXPECT_THAT(all.Limited(10), ElementsAre(0, 10)) << outsiders;
+  }
+}
+
+TEST(SizeLimit, OutsidersChangeNoLimitIfTheyHaveThePeersRateOrLess) {
+  const auto limits = [](unsigned seed, bool has_outsiders) {
+    std::mt19937 dice(seed);
+    Members all(2, seed);
+    all.steps_agree = dice() % 2 == 0;
+    std::vector<std::vector<double>> rounds;
+    for (int round = 0; round < 100; ++round) {
+      const double rate = std::pow(8, dice() % 3);
+      if (dice() % 10 == 0) all.rates[0] = rate;
+      const double steps = std::pow(20, dice() % 3);
+      if (has_outsiders) all.SetOutsiders(seed % 2 == 0 ? 1 : 0.01, steps);
+      rounds.push_back(all.Round(dice() % 20 == 0 ? 400 : 2));
+    }
+    return rounds;
+  };
+  for (unsigned seed = 0; seed < 50; ++seed)
+    ASSERT_EQ(limits(seed, true), limits(seed, false)) << seed;
+}
 
 TEST(SizeLimit, ANewWeigherGivesTheSameLimitsWheneverItTakesOver) {
   constexpr int kRounds = 100;

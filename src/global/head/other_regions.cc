@@ -1,6 +1,8 @@
 #include "global/head/other_regions.h"
 
 #include <algorithm>
+#include <cmath>
+#include <numeric>
 #include <vector>
 
 #include "base/convert.h"
@@ -54,16 +56,31 @@ ForeignWork ForeignWorkIn(const proto::Manifest& manifest, RegionId self, Swatch
   return work;
 }
 
+StepSize ForeignSizeIn(const proto::Manifest& manifest, RegionId self) {
+  const auto sum = [](const auto& all) { return std::accumulate(all.begin(), all.end(), 0.0); };
+  std::vector<StepSize> sizes;
+  for (const proto::Judgement& judgement : manifest.judgements()) {
+    if (!judgement.applied() || judgement.delta().region() == self) continue;
+    const proto::Tally& tally = judgement.tally();
+    const double steps = sum(tally.steps()) / sum(tally.updates());
+    const double size = tally.size() * steps;
+    if (std::isnormal(size) && size > 0 && !judgement.cutback().has_limit())
+      sizes.push_back(StepSize::Of(size, steps));
+  }
+  return UsualSize(sizes);
+}
+
 void OtherRegions::OnSealed(const DeltaId& delta, const proto::Patches& patches) {
   deltas_[delta] = JoinPatches(patches);
   if (deltas_.size() > kKeptDeltas) deltas_.erase(deltas_.begin());
 }
 
 ForeignWork OtherRegions::In(VersionNumber version, const proto::Patches& step) const {
-  if (step.numbers().empty()) return {};
   const Result<proto::Manifest> manifest = context_.ledger.Read(context_.ledger.IndexOf(version));
-  return manifest.ok() ? ForeignWorkIn(*manifest, context_.self, JoinPatches(step), deltas_)
-                       : ForeignWork();
+  if (!manifest.ok()) return {};
+  ForeignWork work = ForeignWorkIn(*manifest, context_.self, JoinPatches(step), deltas_);
+  work.size = ForeignSizeIn(*manifest, context_.self);
+  return work;
 }
 
 }  // namespace headwater

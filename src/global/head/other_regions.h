@@ -13,6 +13,7 @@ namespace headwater {
 // `step` is the swatch of that manifest's step.
 ForeignWork ForeignWorkIn(const proto::Manifest& manifest, RegionId self, Swatch step,
                           const std::map<DeltaId, Swatch>& own_deltas);
+StepSize ForeignSizeIn(const proto::Manifest& manifest, RegionId self);
 
 class OtherRegions {
  public:

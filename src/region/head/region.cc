@@ -74,10 +74,13 @@ void Region::SetRun(const RunView& run, Instant now) {
   }
   if (run.constants != last.constants) membership_.Revise().SetConstants(*run.constants);
   if (run.quarantines != last.quarantines) ward_.SetLedger(run.quarantines);
-  if (run.foreign_work != last.foreign_work) ward_.Hear(*run.foreign_work);
   mail_.book().NoteIncarnation(run.incarnation);
   mail_.SetProgress(run.progress);
   model_.SetNewest(run.newest);
+  if (run.foreign_work != last.foreign_work) {
+    ward_.Hear(*run.foreign_work);
+    model_.HearOtherRegions(run.foreign_work->size);
+  }
   model_.SetMissedOutage(run.missed_outage);
   if (run.intake != last.intake) {
     SetAside(aside_, now);

@@ -58,6 +58,7 @@ class RegionalModel {
   void Recall(const Books& books) { delta_.Recall(books); }
   [[nodiscard]] bool misjudged() const { return delta_.misjudged(); }
   void SetNewest(std::uint64_t version) { delta_.SetNewest(version); }
+  void HearOtherRegions(const StepSize& size) { delta_.HearOtherRegions(size); }
   void Void(std::uint64_t before) { void_ = void_ || version_.number < before; }
   void SetMissedOutage(const MissedOutage& outage) { delta_.SetMissedOutage(outage); }
   [[nodiscard]] RegionalTier::Move MoveOnto(const Layout& layout, const Version& version) const;
