@@ -510,7 +510,7 @@ These stay as they are.
 |---|---|
 | The lossy path on real sockets | The kernel draws the losses, so the old limits can't hold every time. `LossyPathTest` has them in virtual time |
 | The count of voters in another region's `status` has 10 s | That region hears of the fault a moment after the hub itself |
-| An outage's progress with S = 4 | Whether a stop ages the work past 4 is a matter of timing. With S = 2 it always does, and `test_a_clean_restart_of_all_hubs_discounts_no_work` is expected to fail |
+| An outage's progress with S = 4 | Whether a stop ages the work past 4 is a matter of timing. With S = 2 it always does, and `test_a_clean_restart_of_all_hubs_discounts_no_work` has the old assertion and is expected to fail |
 | The splits wait for the closing version | Two runs can be compared only if they have the same versions |
 | The lab's T + 1 s, its thin regions and its bound on a share | The lab sees a round only when a site does. The audit has T and the shares exactly, and work that a thin link loses is a known issue |
 | `--uneven` waits 270 or 900 s | A majority that needs a thin voter is a known issue |
@@ -588,8 +588,8 @@ One also needs `leaving={lima}`, since it renders the chart with no cluster to l
 | Check | What changed | State |
 |---|---|---|
 | A cap holds at any pace | Its first update went from 1 s to 2 s, so that no later one claims a longer time | Strict again: it starts with 1 s, and passes. Its updates, and those of the test of a cap after an outage, now also tell their true time, as real ones do |
-| A wrong rate in an outage | The peers now return first, and any limited receipt passes | Weaker, and renamed. A site that returns alone is an expected failure, but only in a unit test |
-| Two outside scripts with a noisy site | Their noise is even, which [is no longer quarantined](sign-trials.md) | They fail as written. Copies with uneven noise pass, but aren't as strict |
+| A wrong rate in an outage | The peers now return first, and any limited receipt passes | Strict again: the long update itself must be limited. The old form, whose site returns alone, is back on real hubs as an expected failure |
+| Two outside scripts with a noisy site | Their noise is even, which [is no longer quarantined](sign-trials.md) | They fail as written. Copies with uneven noise pass, but aren't as strict. `Jury.KnownBugANoisySiteIsFoundThoughAllNoiseIsWhite` and the test after it have the old noise at every site |
 | An outside script on a backup's sites | Its rig now runs `init --from-backup` before it edits the cluster file | As strict, by a second reader |
 
 ## Two tests with a race of their own

@@ -51,6 +51,10 @@ At each side's best rate, Headwater's loss is 17% higher. Its best rate is the h
 The codec between regions costs at most 3%, and the plain mean is worse than the default rule at every rate.
 Commit b76baea was not run, so this does not show whether the job has become worse since then.
 
+With the rule of 0.4.0, Headwater has 0.227, 0.130, 0.188 and 0.621 at rates of 1, 3, 5 and 10. Synchronous training has 0.107, 0.131, 0.431 and 2.19.
+So the gap is real, and 21% at the best rates. Headwater acts as if its rate were about a third, likely because each site's Adagrad sums only its own rare gradients.
+`test_adagrad_learns_rare_rows_as_quickly_as_in_synchronous_training` is expected to fail.
+
 ## Checks of the release
 
 These checks ran on commit c7c55d73, unless a row names another commit.

@@ -26,4 +26,4 @@ In return it must be over within 24 stints, and the neighbours' loss must fall b
 **`scenarios/broken.toml` is unsteady, and was so before.** It missed its random site in 1 of 8 runs, and in 1 of 6 with the earlier rule for noise. The other runs named it after 7 to 10 versions, where 10 are allowed.
 Its peers agree steadily for only a few steps after the site's grain has gone, and then by hardly enough. Going by their lowest agreement in place of a steady one also failed 1 of 6 runs, so we took that out.
 
-**Tests.** `Jury.ASiteThatHasLittleGrainIsNotRefused*` and the one after it. `Jury.KnownBugNoiseIsFoundAtASiteThatNeverHadGrain` is expected to fail.
+**Tests.** `Jury.ASiteThatHasLittleGrainIsNotRefused*` and the one after it. `Jury.KnownBugNoiseIsFoundAtASiteThatNeverHadGrain` and `Jury.KnownBugNoiseIsFoundThoughThePeersAgreeByLittle` are expected to fail.

@@ -18,9 +18,22 @@ That usually makes 4, and on a busy machine 5. 0.2.0 hid this, since it [undid t
 **Fix.** The test was wrong, and the product is unchanged. The test now has S = 30, with the same work and limit.
 `test_stale_progress_of_an_outage_counts_for_what_its_receipts_say` has S = 2, and holds the export to the receipts. There they kept 0.6, and the error was 0.023 to 0.027.
 
-**What is left.** With the default S, a clean restart of all hubs can cost a sixth of the outage's work, or more. Two changes might lessen that, and neither was tried.
-A site could seal its first steps apart, since it usually merges the closing version at once and trains all the rest from there. And a restarted hub need not expect a version before its first delta.
-`test_a_clean_restart_of_all_hubs_discounts_no_work` is expected to fail.
+**What is left.** With the default S, a clean restart of all hubs can cost a sixth of the outage's work, or more.
+`test_a_clean_restart_of_all_hubs_discounts_no_work` has the first test's assertion with S = 2, where the discount is certain, and is expected to fail.
+
+**Tried, and undone.** A site sealed its first steps apart if it had lost its hub, knew its last update's fate, and had a newer version than its work began from. The rest of the outage then dates from the closing version.
+
+| Two regions on real hubs | Runs of each | Without it | With it |
+|---|---|---|---|
+| What the export holds of the outage, with S = 2 | 3 | 0.75 | 1.00 |
+| With S = 4 | 3 | 1.00 | 1.00 |
+| The hubs restart with other `lan_bits` | 2 | Nothing is lost | Each site loses the sealed steps |
+
+So it works, but it turned a reported discount on busy machines into a certain loss in another case. A sealed update can't be coded anew.
+It also helps only if the site has the closing version before its hub ends, which nothing ensures. And a short update would then come before each long one, as after a crash, where that may [raise the loss](outage-raises-a-settled-loss.md).
+A whole fix needs a hub that takes an update in any codec, and that waits for its sites' last download.
+
+Expecting no version before a restarted hub's first delta is untried.
 
 Two related losses have expected failures too. A region that misses over 39 versions loses its work, as P3 demands: `LateRegion.KnownBugItsWorkCounts*`.
 And a sample is done however little a discount or limit left of its work, since P9 allows it in no version twice: `OpenDeltaTest.KnownBugSamplesWhoseWorkHardlyCounts*`.

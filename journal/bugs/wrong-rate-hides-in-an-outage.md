@@ -32,4 +32,4 @@ In the last row the model was so young that even the wrong steps helped. The lim
 **What stays.** A long update passes if no peer is at work when it comes. Its steps may as well be those of a warm-up that all sites share. Holding it until a peer is back is untried.
 A C++ loop with `overlap` or a stale mirror doesn't show its weights at each step, so its long update is judged as before.
 
-**Tests.** `SizeLimit.ARateThatGoesWrongDoesNotHideInLongWork` and the four after it, of which two are expected to fail, and `test_a_rate_that_goes_wrong_in_an_outage_is_limited_once_peers_are_back`.
+**Tests.** `SizeLimit.ARateThatGoesWrongDoesNotHideInLongWork` and the three after it, of which two are expected to fail. On real hubs, `test_a_rate_that_goes_wrong_in_an_outage_is_limited_once_peers_are_back` passes, and the test after it is expected to fail.

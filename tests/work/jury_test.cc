@@ -430,6 +430,47 @@ TEST(Jury, NoiseIsFoundInLongUpdatesThoughItHasATraceOfADirection) {
   EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kNoise)));
 }
 
+// Its noise is even, and has no grain.
+constexpr Trial::Site kWhite{.grain = 0, .is_even = true};
+
+TEST(Jury, KnownBugANoisySiteIsFoundThoughAllNoiseIsWhite) {
+  for (const std::size_t count : {3, 14}) {
+    for (const int sound_steps : {40, 160}) {
+      Trial trial(count);
+      std::ranges::fill(trial.sites, kWhite);
+      trial.Run(sound_steps);
+      trial.sites[1].common = 0;
+      trial.Run(60);
+      KnownBug([&] { EXPECT_THAT(trial.broken, ElementsAre(Pair("1", Fault::kNoise))); });
+    }
+  }
+}
+
+TEST(Jury, KnownBugWhiteNoiseIsFoundInLongUpdates) {
+  Trial trial(3);
+  for (Trial::Site& site : trial.sites)
+    site = {.common = 0.5F, .momentum = 0, .steps = 64, .grain = 0, .is_even = true};
+  trial.Run(12);
+  trial.sites[0].common = 0;
+  trial.sites[0].own = 0.12F;
+  trial.Run(12);
+  KnownBug([&] { EXPECT_THAT(trial.broken, ElementsAre(Pair("0", Fault::kNoise))); });
+}
+
+// As in the stand-in, whose sites soon agree by little.
+TEST(Jury, KnownBugNoiseIsFoundThoughThePeersAgreeByLittle) {
+  const auto broken = [](float common) {
+    Trial trial(3);
+    std::ranges::fill(trial.sites, Trial::Site{.common = common, .grain = 0.56F});
+    trial.Run(40);
+    trial.sites[0] = {.common = 0};
+    trial.Run(160);
+    return trial.broken;
+  };
+  EXPECT_THAT(broken(0.08F), ElementsAre(Pair("0", Fault::kNoise)));
+  KnownBug([&] { EXPECT_THAT(broken(0.05F), ElementsAre(Pair("0", Fault::kNoise))); });
+}
+
 TEST(Jury, NoiseThatLeavesManyValuesUnmovedIsNotReleased) {
   Trial trial(3);
   trial.Run(40);

@@ -39,6 +39,7 @@ class Bowls {
     float noise = 0.05F;
     int round_steps = 2;
     int version_steps = 8;
+    int spare_versions = 1000;  // That a trial may last, before its work would be stale.
   };
 
   explicit Bowls(const Job& job, std::uint64_t seed = 1)
@@ -137,7 +138,8 @@ class Bowls {
     }
     for (const auto& [site, steps] : rulings.trials) {
       const std::size_t at = std::stoul(site);
-      states_[at].deferred_until = tick_ + static_cast<int>(steps) * sites[at].slower;
+      states_[at].deferred_until = tick_ + std::min(static_cast<int>(steps) * sites[at].slower,
+                                                    job_.spare_versions * job_.version_steps);
       ++trials;
     }
   }
@@ -260,6 +262,21 @@ TEST(SignTrial, LongVersionsDoNotHideALoneSitesFlip) {
   run.sites[0].sign = -1;
   run.Run(160);
   EXPECT_THAT(run.broken, ElementsAre("0"));
+}
+
+// The default `max_staleness` leaves a trial two versions.
+TEST(SignTrial, KnownBugShortVersionsDoNotHideAFlip) {
+  const auto found = [](int version_steps) {
+    Bowls run(
+        {.sites = 1, .has_others = true, .version_steps = version_steps, .spare_versions = 2});
+    run.sites[0] = kApart;
+    run.Run(40);
+    run.sites[0].sign = -1;
+    run.Run(200);
+    return run.broken.size();
+  };
+  EXPECT_EQ(found(8), 1);
+  KnownBug([&] { EXPECT_EQ(found(1), 1); });
 }
 
 TEST(SignTrial, ASoundSiteAmongFlippedNeighboursKeepsItsShare) {

@@ -6,7 +6,8 @@ import headwater
 import numpy as np
 import pytest
 import torch
-from local_run import LocalRun, step_until
+from known_bug import known_bug
+from local_run import PATIENCE_S, LocalRun, step_until
 from safetensors.torch import load_file
 from torch import nn
 
@@ -71,15 +72,17 @@ def test_a_burst_of_one_site_is_limited_and_the_site_is_told(tmp_path, region):
 class Stepper:
     """Its steps are `rate` times noise, or times one direction if they `agree`."""
 
-    def __init__(self, run, uses_torch):
-        self.rate, self.agree = 1, False
+    def __init__(self, run, uses_torch, rate=1, region="north"):
+        self.rate, self.agree = rate, False
         self.model = nn.ParameterDict({"w": torch.ones(4096)})
         self.optimizer = torch.optim.SGD(self.model.parameters(), 1e-5) if uses_torch else None
         if self.optimizer:
-            self.site = run.join(headwater.join, self.model, self.optimizer, tokens_per_step=10)
+            self.site = run.join(
+                headwater.join, self.model, self.optimizer, tokens_per_step=10, region=region
+            )
         else:
             self.weights = np.ones(4096, np.float32)
-            self.site = run.join(headwater.ArraySite, {"w": self.weights})
+            self.site = run.join(headwater.ArraySite, {"w": self.weights}, region=region)
 
     def step(self):
         gradient = self.rate * (torch.ones(4096) if self.agree else torch.randn(4096))
@@ -91,32 +94,59 @@ class Stepper:
             self.site.step(10)
 
 
-@pytest.mark.parametrize("uses_torch", [False, True], ids=["numpy", "torch"])
-def test_a_rate_that_goes_wrong_in_an_outage_is_limited_once_peers_are_back(tmp_path, uses_torch):
-    """400 noisy steps at 20 times the rate are as large as 400 sound ones that agree."""
+def test_another_region_vouches_for_a_site_whose_only_neighbours_rate_is_far_too_low(tmp_path):
+    with LocalRun(tmp_path / "run", hub=LocalRun.PREDICTABLE) as run:
+        sites = [Stepper(run, False, 1), Stepper(run, False, 100, "south")]
 
-    def is_limited(rate, agree):
-        with LocalRun(tmp_path / str(rate), hub=LocalRun.PREDICTABLE) as run:
-            odd, *peers = sites = [Stepper(run, uses_torch) for _ in range(3)]
-            for each in sites:
-                each.agree = agree
-            step_until(lambda: odd.site.version.number > 10, *(each.step for each in sites))
-            run.crash()
-            for _ in range(50):
-                odd.step()
-            odd.rate, before = rate, odd.site.receipts[-1].last_update
-            for _ in range(400):
-                odd.step()
-            odd.rate = 1
-            run.start()
+        def train_until_many_count_in_full(site):
+            def count():
+                return sum(
+                    each.verdict == "applied" and each.kept == 1 for each in list(site.receipts)
+                )
+
+            step_until(lambda: count() > 50, *(each.step for each in sites))
+
+        train_until_many_count_in_full(sites[0].site)
+        sites.append(Stepper(run, False, 100))
+        train_until_many_count_in_full(sites[-1].site)
+
+
+def is_limited_after_an_outage(folder, uses_torch, *, rate, agree, alone):
+    """400 noisy steps at 20 times the rate are as large as 400 sound ones that agree."""
+    with LocalRun(folder / str(rate), hub=LocalRun.PREDICTABLE) as run:
+        odd, *peers = sites = [Stepper(run, uses_torch) for _ in range(3)]
+        for each in sites:
+            each.agree = agree
+        step_until(lambda: odd.site.version.number > 10, *(each.step for each in sites))
+        run.crash()
+        for _ in range(50):
+            odd.step()
+        odd.rate, before = rate, odd.site.receipts[-1].last_update
+        for _ in range(400):
+            odd.step()
+        for each in peers * alone:
+            each.site.close()
+        run.start()
+        if not alone:
             back_at = odd.site.version.number + 10
             step_until(lambda: peers[0].site.version.number > back_at, *(x.step for x in peers))
+        odd.site.leave(PATIENCE_S)
+        last = odd.site.receipts[-1]
+        assert last.first_update > before
+        return "limited" in last.reason
 
-            def since():
-                return [each for each in list(odd.site.receipts) if each.first_update > before]
 
-            step_until(lambda: len(since()) > 5, *(each.step for each in sites))
-            return any("limited" in each.reason for each in since())
+@pytest.mark.parametrize("uses_torch", [False, True], ids=["numpy", "torch"])
+def test_a_rate_that_goes_wrong_in_an_outage_is_limited_once_peers_are_back(tmp_path, uses_torch):
+    assert not is_limited_after_an_outage(tmp_path, uses_torch, rate=1, agree=True, alone=False)
+    assert is_limited_after_an_outage(tmp_path, uses_torch, rate=20, agree=False, alone=False)
 
-    assert not is_limited(1, agree=True)
-    assert is_limited(20, agree=False)
+
+@pytest.mark.parametrize("uses_torch", [False, True], ids=["numpy", "torch"])
+def test_a_rate_that_goes_wrong_in_an_outage_is_limited_though_its_site_returns_alone(
+    tmp_path, uses_torch
+):
+    assert not is_limited_after_an_outage(tmp_path, uses_torch, rate=1, agree=True, alone=True)
+    is_limited = is_limited_after_an_outage(tmp_path, uses_torch, rate=20, agree=False, alone=True)
+    with known_bug("a warm-up that all sites share looks the same"):
+        assert is_limited
