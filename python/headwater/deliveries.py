@@ -3,6 +3,7 @@
 import sys
 import traceback
 import weakref
+from collections import deque
 from collections.abc import Callable
 from types import FrameType
 from typing import Any
@@ -10,20 +11,24 @@ from typing import Any
 from headwater.supply import Supply, Taken
 
 ACCELERATE, LIGHTNING = "accelerate.data_loader", ".loops.fetchers"
+HAS_ENDED, ITERATION = "end_of_dataloader", "_headwater_iteration"  # On a loader of Accelerate's.
+MOST_PREFETCHERS = 8
 
 
-def follow_prefetchers(supply: Supply) -> None:
+def follow_prefetchers(supply: Supply, loader: "Delivery | None") -> None:
     """Accelerate and Lightning take a batch from the loader before the loop gets the last one."""
     shards: dict[int, Shard] = {}
     fetches: Fetches | None = None
+    latest, key = loader.latest if loader else None, id(supply)
     for module, frame in _callers():
         if not module.endswith((ACCELERATE, LIGHTNING)):
             continue
         if not supply.per_step:
             raise supply.reads_ahead(module.partition(".")[0])
         holder: Any = frame.f_locals.get("self")
-        if hasattr(holder, "end_of_dataloader"):
-            shards[id(holder)] = Shard(holder)
+        if hasattr(holder, HAS_ENDED):
+            # The outermost of its frames is that of its iterator, so a mark in it lasts as long.
+            shards[id(holder)] = Shard(holder, frame.f_locals.setdefault(ITERATION, object()))
         elif hasattr(holder, "fetched"):
             fetches = Fetches(holder)
         if getattr(holder, "skip_batches", 0):
@@ -31,6 +36,8 @@ def follow_prefetchers(supply: Supply) -> None:
 
     def held_back() -> int:
         held = sum(each.holds_batch for each in shards.values())
+        if latest is not None:  # Those of the loader's batches may have any number of this set's.
+            held = sum(each.count(key) for each in [*latest][:held])
         return held + (fetches.held_back() if fetches else 0)
 
     supply.held_back = held_back
@@ -44,19 +51,23 @@ def is_cycled(supply: Supply) -> bool:
 
 
 class Shard:
-    """A loader of Accelerate's holds a batch until its end, and still does if the loop frees it."""
+    """A loader of Accelerate's holds a batch until its end, and still does if the loop frees it.
 
-    def __init__(self, loader: Any) -> None:
+    `iteration` stands for the present one. The end of a later one doesn't deliver that batch.
+    """
+
+    def __init__(self, loader: Any, iteration: object) -> None:
         self._state = vars(loader)
+        self._state[ITERATION] = self._iteration = iteration
         self._loader = weakref.ref(loader, self._on_freed)
 
     @property
     def holds_batch(self) -> bool:
-        return not self._state.get("end_of_dataloader")
+        return not (self._state.get(HAS_ENDED) and self._state[ITERATION] is self._iteration)
 
     def _on_freed(self, _: object) -> None:
         """The rest of its state would keep its workers."""
-        self._state = {"end_of_dataloader": not self.holds_batch}
+        self._state = {key: self._state.get(key) for key in (HAS_ENDED, ITERATION)}
 
 
 class Fetches:
@@ -114,6 +125,8 @@ class Delivery:
         self.iterations: dict[Supply, int] = {}  # Those that it has begun.
         self._expected: dict[int, list[tuple[Supply, Taken]]] = {}  # By task.
         self._may_resume = True
+        # For the last batches, the newest first: the id of the supply of each of their parts.
+        self.latest: deque[list[int]] = deque(maxlen=MOST_PREFETCHERS)
 
     def expect(self, supply: Supply, taken: Taken) -> None:
         if supply.site._rank_count > 1:
@@ -131,6 +144,7 @@ class Delivery:
                 supply.on_failed_read(taken)
             raise
         self._may_resume = self._may_resume and is_resuming()
+        self.latest.appendleft([] if self._may_resume else [id(supply) for supply, _ in due])
         for supply, taken in due:
             (supply.return_ahead if self._may_resume else supply.receive)(taken)
         return rows

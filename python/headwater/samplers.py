@@ -63,7 +63,7 @@ class Sampler:
             begun[self._supply] = self._supply.iteration
         elif begun.get(self._supply) != self._supply.iteration:
             begun[self._supply] = self._supply.begin_iteration()
-            follow_prefetchers(self._supply)
+            follow_prefetchers(self._supply, loader)
         number = begun[self._supply]
         reader = loader or Reader()  # A loader may outlive its sampler's iteration.
         self._supply.has_reader = weakref.ref(reader)

@@ -240,6 +240,47 @@ def test_a_freed_loader_of_accelerate_has_delivered_what_it_had_before(run, got,
     assert in_ledger(run) == sorted(trained)
 
 
+@pytest.mark.parametrize("workers", [0, 2])
+@pytest.mark.parametrize("seed", range(3))
+def test_accelerate_holds_back_only_the_sets_that_its_next_batch_has(run, seed, workers):
+    class Drawn:
+        """Each of its batches joins one or two of the run's, from any of the sets."""
+
+        def __iter__(self):
+            going = [*map(iter, sets)]
+            for _ in range(12):
+                picks = dice.choices(range(2), k=dice.randint(1, 2))
+                yield [1000 * at + x for at in picks for x in next(going[at])]
+
+    climber, trained, dice = Climber(run), [], random.Random(seed)
+    sets = [climber.site.batches(Data(name, 1000), 2, per_step=2) for name in "ab"]
+    loader = DataLoader(range(2000), batch_sampler=Drawn(), num_workers=workers)
+    loader = Accelerator(cpu=True).prepare(loader)
+    for steps in 3, 12, 1, 1, 2, 11, 1, 5:
+        for batch in islice(loader, steps):
+            trained += batch.tolist()
+            climber.climb(1)
+    climber.site.leave()
+    assert len({*trained}) == len(trained)
+    assert in_ledger(run) == sorted(x % 1000 for x in trained)
+
+
+def test_a_batch_that_accelerate_held_stays_untrained_in_an_epoch_of_another_set(run):
+    class Next:
+        def __iter__(self):
+            return iter(sets.pop())
+
+    climber, trained = Climber(run), []
+    sets = [climber.site.batches(Data(name, 8), 2, per_step=1) for name in "ab"]
+    loader = Accelerator(cpu=True).prepare(DataLoader(range(8), batch_sampler=Next()))
+    for steps in 2, 4:
+        for batch in islice(loader, steps):
+            trained += batch.tolist()
+            climber.climb(1)
+    climber.site.leave()
+    assert in_ledger(run) == sorted(trained)
+
+
 @pytest.mark.parametrize("is_stream", [False, True])
 @pytest.mark.parametrize("seed", range(3))
 def test_a_break_loses_nothing_while_an_optimizer_sits_out(run, seed, is_stream):
