@@ -31,7 +31,7 @@ test with a worker in the same process, and a full collection in that worker's s
 
 The lossy path's test counted its 15 s from the hub's start, but a hub can judge a path only once a handshake has crossed it. If the path opens late, parcels
 first take the relay and then try the path, which the test took for a failure. `LossyPathTest` shows that order of events on a simulated clock, and holds the old limits from the
-moment that the path opens. A session that ends in its first 3 s also leaves no verdict on its path. We don't know whether either caused the one failure.
+moment that the path opens. A session that ends in its first 3 s also leaves no verdict on its path. Later runs showed [a likelier cause](bugs/burst-of-loss-condemns-a-path.md), in the product.
 
 ## The marks could not judge a delta of one step
 

@@ -18,6 +18,11 @@ class PathJudgeTest : public testing::Test {
     return judge_.lossy(now_);
   }
 
+  bool LossyAfterIdling(Duration time) {
+    for (const Instant end = now_ + time; now_ < end;) judge_.Note({}, 100ms, now_ += 100ms);
+    return judge_.lossy(now_);
+  }
+
   PathJudge judge_;
   Instant now_ = Instant() + 1h;
 };
@@ -34,6 +39,21 @@ TEST_F(PathJudgeTest, BearsLightLossAndTheEndOfACutSession) {
   EXPECT_FALSE(LossyAfter(2s, 100));
   judge_.OnClosed();
   EXPECT_FALSE(LossyAfter(10s, 0));
+}
+
+TEST_F(PathJudgeTest, OneBurstOfLossIsNoVerdictOnAPathThatThenIdles) {
+  EXPECT_FALSE(LossyAfterIdling(1s));
+  EXPECT_FALSE(LossyAfter(300ms, 50));
+  EXPECT_FALSE(LossyAfterIdling(4s));
+  EXPECT_FALSE(LossyAfter(200ms, 50)) << "the next transfer begins with a few losses too";
+  EXPECT_FALSE(LossyAfter(10s, 0));
+}
+
+TEST_F(PathJudgeTest, LossInEachBurstIsOne) {
+  EXPECT_FALSE(LossyAfterIdling(1s));
+  EXPECT_FALSE(LossyAfter(1s, 25));
+  LossyAfterIdling(5s);
+  EXPECT_TRUE(LossyAfter(1s, 25));
 }
 
 }  // namespace
