@@ -63,5 +63,42 @@ TEST(VoteMover, AVoterWithoutASpareStaysOnlyWhileAnothersSpareNeedsIt) {
   }
 }
 
+// Region 3 has no vote, and stops during the turn of region 0.
+TEST(VoteMover, AHubThatMayRelayAVoteStaysForAHandover) {
+  constexpr Instant kNow{std::chrono::hours(1)};
+  ClusterConfig config{.regions = std::vector<RegionConfig>(4, {.replica = true})};
+  config.regions[3].replica = false;
+  const Ledger ledger;
+  for (const bool relayed_at_first : {false, true}) {
+    for (const bool relayed_later : {false, true}) {
+      HubRoster roster(config, kNow);
+      VoteMover mover(config, ledger, roster, kNow);
+      std::uint64_t serial = 0;
+      const auto may_go = [&](bool relayed, Instant now) {
+        for (RegionId region = 0; region < 4; ++region) {
+          proto::Report report;
+          report.set_nonce(1);
+          report.set_serial(++serial);
+          report.set_voting(region != 3);
+          report.set_moves(region == 0);
+          report.set_leaving(region == 3);
+          report.set_relayed(relayed && region == 2);
+          roster.Take(region, report, kNow);
+        }
+        roster.SetTime(kNow);
+        mover.Review(/*change_is_open=*/false, now);
+        proto::Agenda agenda;
+        agenda.set_may_go(true);
+        mover.Describe(3, agenda);
+        EXPECT_TRUE(agenda.has_moving());
+        return agenda.may_go();
+      };
+      EXPECT_EQ(may_go(relayed_at_first, kNow), !relayed_at_first);
+      EXPECT_EQ(may_go(relayed_later, kNow), !relayed_at_first && !relayed_later);
+      EXPECT_TRUE(may_go(relayed_later, kNow + VoteMover::kTimeToTakeOver / 2));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace headwater

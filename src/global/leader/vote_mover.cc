@@ -1,5 +1,6 @@
 #include "global/leader/vote_mover.h"
 
+#include <algorithm>
 #include <tuple>
 
 namespace headwater {
@@ -30,6 +31,7 @@ bool VoteMover::Review(bool change_is_open, Instant now) {
     if (census.next && census.votes + (majority_stays ? census.leavers : 0) > voters.majority()) {
       moving_ = census.next;
       moved_at_ = now;
+      began_relayed_ = AVoterIsRelayed();
     } else {
       in_vain_ = overdue || !census.one_may_return ||
                  (census.one_leaves && !majority_stays && roster_.settled());
@@ -80,13 +82,21 @@ bool VoteMover::Votes(RegionId region) const {
   return roster_.live(region) && report.voting() && !report.leaving() && !report.disk_failing();
 }
 
-// A stop gives up after a minute without progress, so none is kept that long for a silent spare.
+bool VoteMover::AVoterIsRelayed() const {
+  return std::ranges::any_of(roster_.live_regions(), [this](RegionId region) {
+    return config_.voters().has(region) && roster_.report(region).relayed();
+  });
+}
+
+// For their votes, or for those that any of them may relay. A stop gives up after a minute without
+// progress, so none is kept that long for a silent spare.
 bool VoteMover::SpareNeedsLeavers(Instant now) const {
   if (!moving_ || roster_.silence(*moving_, now) >= kTimeToTakeOver / 2) return false;
   const proto::Report& report = roster_.report(*moving_);
   const Census others = Count(now);
   const std::uint32_t majority = config_.voters().majority();
-  return (report.moves() || !report.leaving()) && others.votes < majority &&
+  const bool are_needed = others.votes < majority || began_relayed_ || AVoterIsRelayed();
+  return (report.moves() || !report.leaving()) && are_needed &&
          others.votes + others.leavers >= majority && others.staying + 1 >= majority;
 }
 

@@ -45,6 +45,7 @@ class VoteMover {
 
   [[nodiscard]] Census Count(Instant now) const;
   [[nodiscard]] bool Votes(RegionId region) const;
+  [[nodiscard]] bool AVoterIsRelayed() const;
   [[nodiscard]] bool SpareNeedsLeavers(Instant now) const;
   [[nodiscard]] bool TurnIsOver(RegionId region, Instant now) const;
 
@@ -52,7 +53,8 @@ class VoteMover {
   const Ledger& ledger_;
   const HubRoster& roster_;
   std::optional<RegionId> moving_;
-  bool in_vain_ = false;  // No spare could recover, however long its head waited.
+  bool in_vain_ = false;        // No spare could recover, however long its head waited.
+  bool began_relayed_ = false;  // The turn did. Nobody has a route to a head that has gone.
   bool needs_leavers_ = false;
   std::bitset<kMaxRegions> free_;  // These have nothing to wait for.
   Instant moved_at_;               // When a turn last began or ended, or nobody waited.
