@@ -508,7 +508,6 @@ These stay as they are.
 
 | Check | Why |
 |---|---|
-| The lossy path on real sockets | The kernel draws the losses, so the old limits can't hold every time. `LossyPathTest` has them in virtual time |
 | The count of voters in another region's `status` has 10 s | That region hears of the fault a moment after the hub itself |
 | An outage's progress with S = 4 | Whether a stop ages the work past 4 is a matter of timing. With S = 2 it always does, and `test_a_clean_restart_of_all_hubs_discounts_no_work` has the old assertion and is expected to fail |
 | The splits wait for the closing version | Two runs can be compared only if they have the same versions |
@@ -598,3 +597,10 @@ One also needs `leaving={lima}`, since it renders the chart with no cluster to l
 |---|---|---|
 | A run on six hosts | The marks had to judge every delta. One held only the update of a site that the test killed before its receipt, so no record says what it should hold | Every delta with a receipt must be judged. One may have none, and it must be of that site's region, in its hub's first incarnation. That is looser by one delta. A first form allowed two anywhere, and a second reader refused it |
 | A drain fails while a hub out of its reach has work | It lowered the budgets while a version was on its way. By the hubs' logs, the drain then likely named a hub that lacked that version, and not the one out of reach | It drains before it lowers the budgets, and resumes. The check is unchanged |
+
+## The lossy path has its 15 s again
+
+`MeshTest.APathThatLosesAQuarterOfItsPacketsGivesWayToARelay` had 195 s to notice the path. With the old 15 s it failed 2 of 200 runs, through [a bug in the product](bugs/burst-of-loss-condemns-a-path.md).
+With that mended, the relay took over within 6.3 s in all of 600 runs, 50 at a time on one core. So the limit is 15 s again.
+
+A relayed parcel keeps its 5 s, where it first had 1 s. Its route is checked by itself, so that time measures only the machine: the slowest in such runs took a second. `LossyPathTest` holds the 1 s in virtual time.

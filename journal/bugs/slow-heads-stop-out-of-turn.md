@@ -7,5 +7,6 @@
 **Cause.** A stopping head took a stall of 5 s for a hung disk. And a head whose disk had been slow for 30 s gave its stripe to a quicker spare, with no turn.
 
 **Fix.** A hung disk now needs 30 s, which alone mended none of 3 runs. A slow head also asks for a turn, and 5 of 5 runs then passed. A slow head's takeover takes about 20 s longer.
+[Slower disks](very-slow-heads-give-up-together.md) still found a way out of turn, and [the spare needn't have been quicker](spare-is-as-slow.md).
 
 **Test.** `Placement.ASlowHeadStaysUnlessItHasItsTurnAndItsSpareIsWarmAndQuickerAndCouldRecover`. The whole case takes minutes, and is not in the suite.

@@ -212,7 +212,7 @@ class Machine final : public Hub {
       const bool holds = peers_->stint().value_or(Stint()).claim.has_value();
       std::optional<Instant> trouble = files_->trouble_since(Clock::now());
       if (!holds && !trouble) trouble = keeper_->trouble_since(Clock::now());
-      if (peers_->ShouldGiveUp(trouble)) Handle(&LifeCycle::OnDiskLost);
+      if (peers_->ShouldGiveUp(trouble, keeper_->quickest_sync())) Handle(&LifeCycle::OnDiskLost);
     }
   }
 

@@ -75,8 +75,8 @@ class RunningHead final : private HubView, public StripeHost {
     const HeadLife::Facts facts = Facts();
     if (!facts.stalled) unstalled_at_ = Clock::now();
     // A stop hands the stripe over by itself, and loses no work.
-    assignment().peers.OnTurn(!wants_turn_ &&
-                              (has_turn_ || HasStalledFor(VoteMover::kTimeToReturn)));
+    const bool is_needless = IsNeedless(facts.stalled);
+    assignment().peers.OnTurn(!wants_turn_ && (is_spared_ || is_needless));
     std::unique_lock lock(mutex_);
     const HeadLife::Effects effects = life_.OnTick(facts, Clock::now());
     if (effects.aside && region_) region_->SetAside(*effects.aside);
@@ -111,6 +111,14 @@ class RunningHead final : private HubView, public StripeHost {
   // ask.
   [[nodiscard]] bool HasStalledFor(Duration time) const {
     return Clock::now() >= unstalled_at_.load() + time;
+  }
+
+  // Whether it has long been too stalled to ask for a turn, and a majority of the others never was.
+  // So of two heads that a majority can't both spare, only one goes.
+  bool IsNeedless(bool stalled) {
+    if (!stalled || !assignment().options.CouldRecoverWith(mesh().report().steady))
+      needed_at_ = Clock::now();
+    return Clock::now() >= needed_at_ + VoteMover::kTimeToReturn;
   }
 
   void MindCrew() {
@@ -279,6 +287,7 @@ class RunningHead final : private HubView, public StripeHost {
     head_->OnTick();
     SettleAll();
     has_turn_ = head_->has_turn();
+    is_spared_ = head_->is_spared();
     assignment().options.live->Hear(head_->voter_desk().voters());
     if (shift_.region != nullptr) {
       shift_.region->SetOtherRegions(
@@ -586,7 +595,9 @@ class RunningHead final : private HubView, public StripeHost {
   std::atomic<std::uint64_t> origin_ = 0;
   std::atomic<bool> wants_turn_ = false;
   std::atomic<bool> has_turn_ = false;
+  std::atomic<bool> is_spared_ = false;
   std::atomic<Instant> unstalled_at_ = Clock::now();
+  Instant needed_at_ = Clock::now();
   Lines lines_;  // Of the last shift.
 
   std::mutex mutex_;                     // For the next four.

@@ -40,6 +40,11 @@ Rivals::Holder Rivals::HolderOf(RegionId peer, bool outbound, bool inbound, Inst
                           &Holder::rank);
 }
 
+std::uint64_t Rivals::RankOf(RegionId peer) const {
+  const auto found = peers_.find(peer);
+  return found == peers_.end() ? 0 : found->second.in.rank;
+}
+
 void Rivals::OnAnswer(RegionId peer, std::uint64_t rival, Instant now) {
   peers_[peer].rival = rival;
   peers_[peer].answer_lasts_until = now + kAnswerLasts;

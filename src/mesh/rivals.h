@@ -29,6 +29,8 @@ class Rivals {
   void OnFrame(RegionId peer, std::uint64_t rank, Instant now);
   // What to tell a caller from that region, given which sessions are open.
   [[nodiscard]] Holder HolderOf(RegionId peer, bool outbound, bool inbound, Instant now) const;
+  // What the far end of the inbound session last said of itself.
+  [[nodiscard]] std::uint64_t RankOf(RegionId peer) const;
 
   // A peer has answered a dial. `rival` is the rank of another machine that has this region's
   // session there, or zero.

@@ -211,6 +211,12 @@ void Sessions::Report() {
     if (direct ? peers_[peer].votes : std::ranges::count(report.relayed, peer) > 0) {
       report.voters.push_back(peer);
     }
+    const PeerConnections& connections = peers_[peer].connections;
+    const Standing standing = Standing::OfRank(rivals_.RankOf(peer));
+    if (connections.outbound() > 0 && connections.inbound() > 0 &&
+        (!peers_[peer].has_spares || (standing.votes && standing.fit))) {
+      report.steady.push_back(peer);
+    }
     if (peers_[peer].leaves_at && peer != self_ && !greeter_.dismissed(peer) &&
         (direct || std::ranges::count(report.relayed, peer) > 0)) {
       report.lingering.push_back(peer);

@@ -362,6 +362,11 @@ void Traffic::SendAsks() {
   }
 }
 
+void Traffic::SetRank(std::uint64_t rank) {
+  if (std::exchange(rank_, rank) == rank) return;
+  for (RegionId peer = 0; peer < peers_.size(); ++peer) CheckOn(peer);
+}
+
 void Traffic::CheckOn(RegionId peer) {
   if (peers_[peer].out) SendPing(peer, Path::kControl);
 }

@@ -51,8 +51,8 @@ class Traffic {
   void Reconfigure(const ClusterConfig& config);
   // As in Wan.
   void SetShare(double share);
-  // As in Mesh.
-  void SetRank(std::uint64_t rank) { rank_ = rank; }
+  // As in Mesh. Peers hear of a new one at once.
+  void SetRank(std::uint64_t rank);
   void Charge(double bytes) { egress_.Spend(bytes); }
   // Finds out whether the peer still answers, and its rank.
   void CheckOn(RegionId peer);

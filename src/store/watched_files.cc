@@ -1,5 +1,7 @@
 #include "store/watched_files.h"
 
+#include <algorithm>
+
 #include "base/try.h"
 
 namespace headwater {
@@ -71,6 +73,11 @@ std::optional<Instant> WatchedFiles::trouble_since(Instant now) const {
   return since;
 }
 
+Duration WatchedFiles::quickest_sync() const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::min(syncs_);
+}
+
 std::string WatchedFiles::LastingFailure(Instant now, Duration at_least) const {
   const std::scoped_lock lock(mutex_);
   for (const auto& [folder, failures] : failing_) {
@@ -101,8 +108,10 @@ Status WatchedFiles::MakeFolder(const Path& folder) {
 
 // Every durable write of the store ends with this call.
 Status WatchedFiles::SyncFolder(const Path& folder) {
+  const Instant began = Clock::now();
   HW_TRY(Watch(folder, [&] { return files_.SyncFolder(folder); }));
   const std::scoped_lock lock(mutex_);
+  *std::shift_left(syncs_.begin(), syncs_.end(), 1) = Clock::now() - began;
   failing_.erase(folder / "");
   return {};
 }

@@ -1,6 +1,7 @@
 // Tells whether a disk hangs or keeps failing, without touching that disk.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <map>
 #include <mutex>
@@ -23,6 +24,9 @@ class WatchedFiles final : public FileSystem {
   // When the oldest trouble began that still lasts: a call that hasn't returned, or failures in a
   // folder where nothing has become durable since.
   [[nodiscard]] std::optional<Instant> trouble_since(Instant now) const;
+
+  // The quickest of the last few syncs of a folder, whose time doesn't grow with what was written.
+  [[nodiscard]] Duration quickest_sync() const;
 
   // The last failure in a folder where they have gone on for `at_least`. Empty if there is none.
   [[nodiscard]] std::string LastingFailure(Instant now, Duration at_least) const;
@@ -58,6 +62,7 @@ class WatchedFiles final : public FileSystem {
   mutable std::mutex mutex_;
   std::multiset<Instant> calls_;  // When each that is under way began.
   std::map<Path, Failures> failing_;
+  std::array<Duration, 4> syncs_{};  // The newest last.
 };
 
 }  // namespace headwater

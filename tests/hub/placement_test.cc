@@ -594,6 +594,14 @@ TEST(Placement, ASlowHeadStaysUnlessItHasItsTurnAndItsSpareIsWarmAndQuickerAndCo
   EXPECT_FALSE(gives_up(true, true, true, false));
 }
 
+TEST(Placement, ASpareWhoseEverySyncIsSlowSaysSoThoughItsDiskIdles) {
+  Placement spare({1, 2, 1, 2s}, std::nullopt, Instant());
+  spare.OnSyncs(500ms);
+  EXPECT_TRUE(spare.stance().slow_disk);
+  spare.OnSyncs(5ms);
+  EXPECT_FALSE(spare.stance().slow_disk);
+}
+
 TEST(Placement, ASpareReplacesADiskWhoseEveryCallTakesHalfAMinute) {
   Region region(2, 1);
   Placement& placement = region[1].placement.value();

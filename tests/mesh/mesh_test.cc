@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "mesh/item.h"
+#include "mesh/standing.h"
 #include "net/channel.h"
 #include "net/connect.h"
 #include "net/credentials.h"
@@ -212,8 +213,8 @@ TEST_F(MeshTest, APathThatDropsLongPacketsGetsShortOnes) {
 }
 
 // Region 2 could relay each parcel in a small part of a second. The lossy path too may be that
-// quick for a long while, by luck, so the route is checked as well. The kernel picks the
-// losses here, so LossyPathTest holds the limits on time.
+// quick for a long while, by luck, so the route is checked as well. A busy machine may
+// delay one parcel, so LossyPathTest holds the limit for each.
 TEST_F(MeshTest, APathThatLosesAQuarterOfItsPacketsGivesWayToARelay) {
   Start(1, config_);
   Start(2, config_);
@@ -223,18 +224,26 @@ TEST_F(MeshTest, APathThatLosesAQuarterOfItsPacketsGivesWayToARelay) {
   ASSERT_TRUE(Arrives({2, 1, "opens its connections"}));
   DropPackets(config_.regions[1].machines[0].hub_address, kRandomWord, UINT32_MAX / 4 * 3);
   Start(0, config_);
-  const Instant start = Clock::now();
-  Instant last_direct = start;
-  while (Clock::now() < last_direct + 45s) {
-    ASSERT_LT(Clock::now(), start + 240s) << "the lossy path stays in use";
+  const Instant noticed = Clock::now() + 15s;
+  while (Clock::now() < noticed + 45s) {
     const std::string header = std::to_string(++attempts_);
     meshes_[0]->Send(1, Parcel{header, body});
-    const bool arrived = Arrives({0, 1, header}, 5s);
-    if (!arrived || meshes_[0]->report().relayed != std::vector<RegionId>{1}) {
-      last_direct = Clock::now();
-    }
+    const bool is_due = Clock::now() >= noticed;
+    const bool relayed = Arrives({0, 1, header}, is_due ? 5s : 1s) &&
+                         meshes_[0]->report().relayed == std::vector<RegionId>{1};
+    ASSERT_TRUE(relayed || !is_due) << "the lossy path is in use";
     const std::scoped_lock lock(mutex_);
     arrived_.clear();
+  }
+}
+
+TEST_F(MeshTest, IdlePeersHearAtOnceWhetherAHeadWithASpareIsSteady) {
+  config_.regions[1].machines.push_back({ReserveAddress()});
+  StartAll();
+  for (const bool fit : {true, false, true}) {
+    meshes_[1]->SetRank(Standing{.able = true, .fit = fit, .votes = true}.rank());
+    const auto steady = fit ? std::vector<RegionId>{1, 2} : std::vector<RegionId>{2};
+    ASSERT_TRUE(Reports(0, [&](const MeshReport& report) { return report.steady == steady; }));
   }
 }
 

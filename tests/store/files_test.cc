@@ -97,5 +97,17 @@ TEST(WatchedFiles, FailuresLastUntilTheirOwnFolderTakesAWrite) {
   EXPECT_EQ(files.trouble_since(Clock::now()), std::nullopt);
 }
 
+TEST(WatchedFiles, SyncsAreSlowOnlyWhileAllOfTheLastFewWere) {
+  constexpr Duration kSlow = std::chrono::milliseconds(5);
+  FakeDisk disk;
+  WatchedFiles files(disk);
+  disk.fails = [&](std::string_view /*call*/) { return std::this_thread::sleep_for(kSlow), false; };
+  for (int write = 0; write < 4; ++write) {
+    EXPECT_LT(files.quickest_sync(), kSlow);
+    ASSERT_TRUE(ReplaceFile(files, "/data/a", {}).ok());
+  }
+  EXPECT_GE(files.quickest_sync(), kSlow);
+}
+
 }  // namespace
 }  // namespace headwater

@@ -108,6 +108,10 @@ class Head : private AgreementHost {
   [[nodiscard]] bool has_turn() const {
     return turn_.has_come(context_.now()) || !(agreement_.may_vote() || agreement_.fit_to_vote());
   }
+  // The same for a head that needn't go, and so never gives up waiting while it votes.
+  [[nodiscard]] bool is_spared() const {
+    return has_turn() && (turn_.given_to() == self_ || !agreement_.may_vote());
+  }
   // Gets the last delta judged, and gives up its shards and the lead. It can't be undone.
   // `returns` is as in proto::Report.
   void Leave(bool returns = false);

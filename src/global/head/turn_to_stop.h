@@ -1,6 +1,8 @@
 // A head's wait for the leader's word that it may hand its vote to a spare.
 #pragma once
 
+#include <optional>
+
 #include "global/leader/vote_mover.h"
 
 namespace headwater {
@@ -16,14 +18,17 @@ class TurnToStop {
     const Duration wait =
         agenda.has_moving() ? VoteMover::kTimeToTakeOver : VoteMover::kTimeToReturn;
     ends_at_ = agenda.may_move() ? now : now + wait;
+    given_to_ = agenda.has_moving() ? std::optional(agenda.moving()) : std::nullopt;
   }
 
   [[nodiscard]] bool asked() const { return asked_; }
   [[nodiscard]] bool has_come(Instant now) const { return asked_ && now >= ends_at_; }
+  [[nodiscard]] std::optional<RegionId> given_to() const { return given_to_; }
 
  private:
   bool asked_ = false;
   Instant ends_at_;
+  std::optional<RegionId> given_to_;
 };
 
 }  // namespace headwater

@@ -27,6 +27,7 @@ class Keeper {
   [[nodiscard]] std::optional<Instant> trouble_since(Instant now) const {
     return files_.trouble_since(now);
   }
+  [[nodiscard]] Duration quickest_sync() const { return files_.quickest_sync(); }
 
  private:
   class Follower;

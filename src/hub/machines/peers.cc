@@ -491,9 +491,10 @@ bool Peers::MayHaveReplacedDisk() const {
   return placement_.MayHaveReplacedDisk();
 }
 
-bool Peers::ShouldGiveUp(std::optional<Instant> trouble_since) {
+bool Peers::ShouldGiveUp(std::optional<Instant> trouble_since, Duration quickest_sync) {
   const std::scoped_lock lock(mutex_);
   placement_.OnDisk(trouble_since);
+  placement_.OnSyncs(quickest_sync);
   return placement_.ShouldGiveUp();
 }
 

@@ -240,7 +240,7 @@ Stance Placement::stance() const {
           .copies = {.kept = copy_orders_.keep,
                      .warm = warm_ & copy_orders_.keep,
                      .takes_more = clock_.now() >= takes_copies_at_},
-          .slow_disk = slowness_ >= kSlowerThanSpare / 10,
+          .slow_disk = syncs_slowly_ || slowness_ >= kSlowerThanSpare / 10,
           .listens = !settled_,
           .takes_over = TakesOver(),
           .stocked = stocked_,

@@ -88,6 +88,8 @@ class Placement {
   void OnRefused(MachineId by);
   // When the trouble began that its disk has now, if it has any.
   void OnDisk(std::optional<Instant> trouble_since);
+  // The quickest of its copies' last syncs. A spare writes too little to be kept busy by slow ones.
+  void OnSyncs(Duration quickest) { syncs_slowly_ = quickest >= kSlowCall; }
   // Its disk has refused a call.
   void OnDiskFailed();
   // Whether its stripe is at work, and has no link to any other region.
@@ -205,6 +207,7 @@ class Placement {
   Duration troubled_at_{};
   Duration overdue_{};   // The time in troubles past their first `takeover`, less all other time.
   Duration slowness_{};  // The time in slow calls, less twice all other time.
+  bool syncs_slowly_ = false;
   bool lacks_turn_ = false;
   OtherReplicas replicas_;
   CopyOrders copy_orders_;
