@@ -28,4 +28,10 @@ Taking the site's own decision out mended it: 600 seeds pass.
 
 **No fate can be right there.** Take two runs in which rank 0 has sent its part, and has heard nothing. In the first, the hub dies before it judges the update. In the second, it refuses the update, tells only rank 1, and dies.
 Rank 1 then ends. A refusal reaches the ledger only with the next delta, so rank 0, the ledger and the next hub are the same in both runs. Yet rank 0 must hear the refusal in the second, and there was none in the first.
-To hold every refusal back until the ledger has it would mend that, but a cut-off region's broken site could then never start afresh. `leave` alone could fail sooner, since the update is in no version either way. That was not built.
+To hold every refusal back until the ledger has it would mend that, but a cut-off region's broken site could then never start afresh.
+
+**An attempt to let `leave` fail sooner.** Once a hub with a late enough incarnation doesn't list the update, it is in no version either way. We made that the outcome of `leave`, with no fate yet.
+A rank whose peer only dialled 5 s later than it then ended with no fate, and with another reason than its peer's. Without the change, it hears the refusal. The change was undone,
+and `Ranks.OneThatLeavesWaitsForTheRefusalThatOnlyItsLatePeerHasHeard` guards against it. A peer that is late looks like one that has ended, so any shorter wait is just another time limit, which the caller can set.
+
+It would not have helped the expected failure either. That rank's hub was stopped before it gave credit, so the update could still count if the peer came back.

@@ -39,3 +39,10 @@ On real hubs and crowded cores, the finder's script passed twice: 5 and 6 versio
 **What stays.** A cut needs all of its owners, so a version that takes longer than the time between faults can't be made. The outage's own version is such a one, and its deltas are lost as their hubs restart. Their sites are told.
 
 **Tests.** `Churn.VersionsStartAgainAfterAnOutage`, which was expected to fail, `Churn.VersionsGoOnWhileHubsRestartInTheOrderOfTheClusterFile`, and `Churn.VersionsStartAgainAfterAnOutageIfNotEveryRestartIsOfTheLeader`.
+Three checks are expected to fail for what stays, all in virtual time:
+
+| Test of `Churn` | It shows | It requires |
+|---|---|---|
+| `KnownBugNoTwoRestartsInARowPassWithoutAVersion` | A gap of 22 s | Under 14.2 s |
+| `KnownBugTheWorkOfAnOutageCountsThoughHubsThenRestart` | 0.19 of the work counts, and 0.98 with no restarts | 0.6 |
+| The last check of `VersionsGoOnAndMostWorkCountsWhileEachRegionKeepsLosingWorkers` | 0.73 of the work counts | 0.9 |

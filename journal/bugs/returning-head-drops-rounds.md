@@ -20,6 +20,9 @@ In both cases the old head still wins, and so does a head that was only paused. 
 - The head gives its promises to the spare, and gives up its own vote for good. That would mend both cases. But it is a new way to become a voter without a majority's word,
   so the rules for tenures, old disks and `vouch` would all need to be checked again. It also can't help a head that has rebooted, and so can't prove its disk.
 
+A last reading looked for a smaller fix, and found none. The work is only in the spare's memory, and can reach a version only through a grant. In a cut or a bare majority, the spare can't get one without the old head's disk.
+So each fix moves either the work or the promises, or keeps the old head out and risks the run's majority.
+
 Sites that send those rounds again were [tried, and spoiled the model](../resending.md).
 
 **Test.** `test_a_head_that_returns_to_its_spare_keeps_the_work_of_the_spares_rounds` cuts the region off, and is expected to fail.

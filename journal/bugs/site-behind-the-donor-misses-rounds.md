@@ -8,4 +8,4 @@
 
 **Not tried.** Rounds could wait for that site, but a slow site would then stop its region. Or the donor could keep its last differences, and give those too.
 
-**Test.** None, since it takes a race on a full LAN.
+**Test.** `Shifts.KnownBugASiteThatIsARoundBehindTheDonorFetchesNoWholeStripe` is expected to fail. It counts that site's bytes, since the missed rounds depend on the network.

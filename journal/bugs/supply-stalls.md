@@ -24,4 +24,6 @@ The tests that are expected to fail are in `tests/data/stalls_test.cc` and `test
 | How it showed | Cause | Left to try |
 |---|---|---|
 | In the lab's chaos with a set of 104 samples, 4 of 33 sites had no batch for 1 to 3 s, each after a fault of its own hub | Probably a hub that is back has yet to get a new lease, or holds its old one back for T | Going on outside the pass at once would end the wait, but make repeats. Not tried |
+| A cut-off site that has heard that the last pass has no free places waits until the cut heals | Only the run knows whether its work counted, and whether samples have come back | Nothing small. To end the loop could leave the pass unfinished, and to go on would repeat the set for the whole cut |
+| A site waits 15 s at a hub that has a leader but gets no lease | A lease is nearly always on its way then | A shorter wait makes repeats whenever a lease is late |
 | A site trains on in a file that has been barred | A bar reaches only unused places | End the file on all ranks |

@@ -274,6 +274,29 @@ TEST(Stalls, KnownBugASiteWaitsWhenItsHubReturnsWithoutALease) {
   EXPECT_LT(site.waited_s, 6);
 }
 
+TEST(Stalls, KnownBugNoSiteWaitsForACutToHealAtTheEndOfTheLastPass) {
+  LeasedRun run({});
+  const Site& other = run.AddSite(0, 0.1, OneSet(2000));
+  const Site& site = run.AddSite(1, 0.1, OneSet(2000));
+  run.RunFor(20);  // The pass takes 25 s.
+  run.CutOff(1, true);
+  run.RunFor(300);
+  ASSERT_EQ(other.supply, Supply::kDone);
+  KnownBug([&] { EXPECT_TRUE(site.supply == Supply::kReady || site.supply == Supply::kDone); });
+  run.CutOff(1, false);
+  EXPECT_TRUE(run.Finish(20));
+}
+
+TEST(Stalls, KnownBugNoSiteWaitsForAHubThatHasALeaderButNoSamples) {
+  LeasedRun run({});
+  const Site& site = run.AddSite(0, 0.1, OneSet(104, 0));
+  run.RunFor(10);
+  run.lets_through = [](const auto&) { return false; };
+  run.RunFor(60);
+  KnownBug([&] { EXPECT_EQ(site.waited_s, 0); });
+  EXPECT_LT(site.waited_s, 17);
+}
+
 TEST(Stalls, AnIdleRunMovesNoLeases) {
   for (std::uint32_t sites = 1; sites <= 4; ++sites) {
     LeasedRun run({});

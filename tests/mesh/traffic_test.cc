@@ -8,6 +8,7 @@
 #include <random>
 
 #include "config/least_budget.h"
+#include "main/known_bug.h"
 
 namespace headwater {
 namespace {
@@ -15,6 +16,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr double kBudgetBytesPerS = 1e6;
+constexpr double kSlowBytesPerS = kBudgetBytesPerS / 20;
 constexpr Duration kStep = 2ms;
 constexpr std::size_t kParcelBytes = 20'000;
 
@@ -54,7 +56,9 @@ class TrafficTest : public ::testing::Test {
     Hub(TrafficTest& owner, RegionId region, const ClusterConfig& config)
         : test(owner), self(region), traffic(config, region, *this, owner.now_) {}
 
-    [[nodiscard]] bool HasRoom(RegionId /*peer*/, Path /*path*/) const override { return true; }
+    [[nodiscard]] bool HasRoom(RegionId peer, Path path) const override {
+      return peer != slow_peer || path != Path::kBulk || test.now_ >= slow_until;
+    }
     void Carry(RegionId peer, Path path, wire::Frame frame, Blob /*owner*/,
                ByteView body) override {
       out.Add(test.now_, StreamBytes(frame, body.size()) + header_bytes);
@@ -62,6 +66,10 @@ class TrafficTest : public ::testing::Test {
       other_bytes += StreamBytes(frame, body.size()) - body.size();
       if (peer == lossy_peer && path != Path::kReply)
         lossy_bytes += StreamBytes(frame, body.size());
+      if (peer == slow_peer && path == Path::kBulk) {
+        slow_until = std::max(slow_until, test.now_) +
+                     FromSeconds(static_cast<double>(body.size()) / kSlowBytesPerS);
+      }
       test.flights_.emplace(test.now_ + OneWay(self, peer),
                             Flight{self, peer, path, std::move(frame), CopyBytes(body)});
     }
@@ -86,6 +94,8 @@ class TrafficTest : public ::testing::Test {
     std::uint64_t unpolled_header_bytes = 0;
     std::optional<RegionId> lossy_peer;  // The kernel reports that a quarter is sent again.
     std::uint64_t lossy_bytes = 0;       // Since the last poll.
+    std::optional<RegionId> slow_peer;   // Its path loses nothing, and takes kSlowBytesPerS.
+    Instant slow_until;
   };
 
   explicit TrafficTest(RegionId regions = 5) : regions_(regions) {
@@ -299,6 +309,47 @@ class CrowdedLinkTest : public LargeTrafficTest {
 TEST_F(CrowdedLinkTest, ManyShortMessagesFit) { ExpectToFit(60, 300); }
 TEST_F(CrowdedLinkTest, AFewLongOnesFit) { ExpectToFit(3, kSmallMessageBytes); }
 
+// Six regions on thin links return from a cut at once, and all hubs have much to tell each other.
+TEST_F(LargeTrafficTest, DrawnMessagesFitThinLinksThatReturnFromACut) {
+  constexpr double kShare = 0.12;
+  constexpr RegionId kCut = 6;
+  const auto for_cut_paths = [&](const auto& call) {
+    for (RegionId from = 0; from < regions_; ++from) {
+      for (RegionId to = 0; to < regions_; ++to) {
+        if (from != to && std::min(from, to) < kCut) call(from, to);
+      }
+    }
+  };
+  for (Hub& hub : hubs_) {
+    hub.traffic.SetShare(kShare);
+    hub.header_bytes = kIpv4HeaderBytes;
+  }
+  Run(6s);
+  for (Hub& hub : hubs_) hub.in = hub.out = {};
+  std::mt19937 random(1);
+  for (std::uint32_t session = 2; session <= 3; ++session) {
+    flights_.clear();
+    for_cut_paths([this](RegionId from, RegionId to) { CloseOneWay(from, to); });
+    Run(1s * (1 + random() % 6));
+    for_cut_paths([&](RegionId from, RegionId to) {
+      hubs_[from].traffic.OpenOutbound(to, session, 2 * OneWay(from, to));
+      hubs_[to].traffic.OpenInbound(from, session);
+    });
+    for (RegionId from = kCut; from < regions_; ++from) Flood(from, random() % kCut);
+    for (int burst = 0; burst < 8; ++burst) {
+      for_cut_paths([&](RegionId from, RegionId to) {
+        Bytes noise(1 + random() % (kSmallMessageBytes >> random() % 4));
+        for (std::byte& each : noise) each = static_cast<std::byte>(random());
+        hubs_[from].traffic.Add(
+            {from, to, wire::SMALL_MESSAGE, 0, {}, "", MakeBlob(std::move(noise))});
+      });
+      Run(100ms * (random() % 20));
+    }
+  }
+  EXPECT_GT(hubs_[0].in.share(), 0.7 * kShare);
+  for (const Hub& hub : hubs_) EXPECT_LT(std::max(hub.in.share(), hub.out.share()), kShare);
+}
+
 TEST_F(TrafficTest, ALongMessageCrossesTheThinnestLink) {
   hubs_[0].traffic.SetShare(4 * kLeastKbitSOfWorker * 1000.0 / 8 / kBudgetBytesPerS);
   Run(5s);
@@ -361,6 +412,19 @@ TEST_F(TrafficTest, AChainOfHubsCarriesTrafficFromEndToEnd) {
   Flood(4, 0);
   Run(3s);
   EXPECT_GT(Run(5s), 0.8);
+}
+
+TEST_F(TrafficTest, KnownBugASlowPathGivesWayToARelay) {
+  hubs_[1].slow_peer = 0;
+  Flood(1, 0);
+  Run(15s);
+  const double share = Run(5s);
+  KnownBug([&] { EXPECT_GT(share, 0.5); });
+
+  CloseOneWay(0, 1);
+  CloseOneWay(1, 0);
+  Run(3s);
+  EXPECT_GT(Run(5s), 0.5) << "no relay is better";
 }
 
 TEST_F(TrafficTest, AHubThatCannotDialOutRelaysNothing) {

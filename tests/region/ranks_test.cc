@@ -129,6 +129,28 @@ TEST_F(Ranks, BothHearARefusalThatTheirLostHubHadToldOnlyOne) {
   ExpectOneFate(Verdict::kRefusedUpdate, "not finite");
 }
 
+TEST_F(Ranks, OneThatLeavesWaitsForTheRefusalThatOnlyItsLatePeerHasHeard) {
+  StepToASeal();
+  hub_.Hold();
+  StepTogether(low_, high_, NAN);
+  ASSERT_TRUE(Eventually([&] { return highs_way_.uploaded() > kPartBytes; }));
+  highs_way_.Mute(true);
+  hub_->Release();
+  ASSERT_TRUE(Eventually([&] { return !low_.record().fates.empty(); }));
+  lows_way_.StallAt(0);
+  hub_.Stop();
+  highs_way_.Mute(false);
+  hub_.Restart();
+  hub_.Begin(0);
+  std::future<Status> leaving = high_.StartLeave();
+  // Longer than a rank with an outcome stays.
+  EXPECT_EQ(leaving.wait_for(5s), std::future_status::timeout);
+  lows_way_.Resume();
+  EXPECT_FALSE(leaving.get().ok());
+  ASSERT_EQ(high_.record().fates.size(), 1);
+  EXPECT_THAT(high_.record().fates.front().refusal, HasSubstr("not finite"));
+}
+
 TEST_F(Ranks, EquallyManyStepsAreNotTheSameSteps) {
   StepToASeal();
   low_.Step(1, 10, {.refused_update = 1});

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "main/known_bug.h"
 #include "net/relay.h"
 #include "numeric/held_digest.h"
 #include "region/test_hub.h"
@@ -140,18 +141,26 @@ class Shifts : public testing::TestWithParam<int> {
     MakeRound();
     TestSite fresh(hub_, "fresh" + std::to_string(version_), 0, 0, 1, hub_.layout->tensors());
     ASSERT_TRUE(fresh.Join().ok());
+    // A rank reports a model before its worker has added that to P.
     for (Rank& rank : ranks_) {
-      rank.site.Step(0, 1, {.refused_update = version_});
-      for (std::size_t index = 0; index < fresh.values.size(); ++index) {
-        const Tensor& tensor = rank.site.options.tensors[index];
-        for (std::size_t at = 0; at < tensor.count; ++at) {
-          const std::size_t whole = tensor.piece.empty()
-                                        ? tensor.first + at
-                                        : at / 250 * 500 + tensor.piece[1][0].first + at % 250;
-          ASSERT_EQ(rank.site.values[index][at], fresh.values[index][whole]);
-        }
+      EXPECT_TRUE(Eventually([&] {
+        rank.site.Step(0, 1, {.refused_update = version_});
+        return HasValuesOf(rank.site, fresh);
+      })) << rank.site.options.name;
+    }
+  }
+
+  static bool HasValuesOf(const TestSite& rank, const TestSite& fresh) {
+    for (std::size_t index = 0; index < fresh.values.size(); ++index) {
+      const Tensor& tensor = rank.options.tensors[index];
+      for (std::size_t at = 0; at < tensor.count; ++at) {
+        const std::size_t whole = tensor.piece.empty()
+                                      ? tensor.first + at
+                                      : at / 250 * 500 + tensor.piece[1][0].first + at % 250;
+        if (rank.values[index][at] != fresh.values[index][whole]) return false;
       }
     }
+    return true;
   }
 
   // Stripe 1 is lost, and the first rank's gift stops inside its third chunk. The stripe has at
@@ -227,6 +236,25 @@ TEST_F(Shifts, OneSiteGivesTheLostStripeAndNoneFetchesAnything) {
       EXPECT_LT(MovedBy("a", stripe).down + MovedBy("b", stripe).down, kOverhead);
     }
   }
+  ExpectOneModel();
+}
+
+// On a full network, it misses rounds for as long as that stripe's bytes take.
+TEST_F(Shifts, KnownBugASiteThatIsARoundBehindTheDonorFetchesNoWholeStripe) {
+  Begin();
+  Join("donor");
+  Join("behind");
+  Rank& behind = ranks_[1];
+  SetDeaf(behind, true);
+  MakeRound();
+  for (Relay& relay : behind.relays) relay.StallAt(0);
+  CountFromNow();
+  Lose(1);
+  ASSERT_TRUE(Eventually([&] { return ranks_[0].site.record().hub_nonce == hub_.nonce(); }));
+  for (Relay& relay : behind.relays) relay.Resume();
+  AwaitRounds();
+  EXPECT_LT(MovedBy("behind", 2).down, 0.9);
+  KnownBug([&] { EXPECT_LT(MovedBy("behind", 1).down, 0.9); });
   ExpectOneModel();
 }
 
