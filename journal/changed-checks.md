@@ -502,7 +502,7 @@ Of 93 such closings in `history_test` and the simulator, 85 were within 0.0005 o
 | A region that misses a short heal | The expected failure had lost the heals of 5 and 6 s | It has them again |
 | A restarted hub takes back no counts | One reset for each refused update | A second case allows none. Its `max_staleness` of 200 rules out a refusal |
 | `status` names a removed region | It asked one hub | It asks each hub, and then whichever the command picks |
-| `test_exactly_once.py` | It failed on a slow machine | It leaves out [work that only a slow machine applies](unsteady-tests.md#the-marks-of-discounted-work) |
+| `test_exactly_once.py` | It failed on a slow machine | It covers all work again. Without a lossy codec, or on a quick machine, it is as it first was. Otherwise [the cut's work is forged at its size before the discount](unsteady-tests.md#the-marks-of-discounted-work) |
 
 These stay as they are.
 

@@ -69,8 +69,19 @@ The region's next delta takes their noise back with no discount, so single marks
 | Three on free cores, and three on two cores beside eight busy loops | 0 or 1 of 620 to 870 |
 | Six with a `beat` of 0.28 or 0.5 s | Up to 188 of 1,012, and over a tenth in three. Nearly all were from the cut |
 
-Crowding alone didn't show it, and a slow beat did at once. The two tests now leave out that region's deltas with a discount of under a third. In the six quick runs there are none, so the tests ask there just what they did.
+Crowding alone didn't show it, and a slow beat did at once. The two tests at first left out that region's deltas with a discount of under a third. In the six quick runs there are none, so the tests ask there just what they did.
 All twelve records pass. A tighter slack was considered, but a site's rounding passes on from update to update, so it may be taken back at any later factor.
+
+That left a fifth of a slow run's updates unchecked, also where no codec has noise. Four more records with a `beat` of 0.4 s showed what can be asked:
+
+| Codec | The cut's updates | Seen if doubled | Seen if added once more with no discount |
+|---|---|---|---|
+| Lossless | 179 | 179 | 179 |
+| 8 bits | 177 | 11 | 177 |
+| 4 bits | 196 | 14 | 196 |
+| 1.2 bits | 173 | 42 | 173 |
+
+So the lossless run has no exception any more, and the others forge that work at the size of the last column. The lab still can't see one such update doubled at its discount. It does see a whole delta of them, or reports that it can't.
 
 The audit's P5 failed in the same run, which led to [a bug](bugs/busy-hub-keeps-a-silent-site.md).
 

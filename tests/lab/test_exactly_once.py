@@ -5,7 +5,7 @@ import re
 from pathlib import Path
 
 import pytest
-from headwater_lab.checks import marks, unchecked_in
+from headwater_lab.checks import marks, noise, unchecked_in
 from headwater_lab.checks.matrices import Replay
 from headwater_lab.checks.weights import Weights, snapshot_version
 from headwater_lab.records.folder import RunFolder
@@ -33,19 +33,21 @@ def run(request, tmp_path_factory):
     return request.param, RunFolder(out)
 
 
-def loud(record, deltas):
-    """Without the work from tokyo's cut. A quick machine refuses that as stale. A slow one makes
-    fewer versions meanwhile, and applies it with a discount that leaves its marks in the noise."""
+def quiet_in(record):
+    """The discounts of the work from tokyo's cut. A quick machine refuses that as stale. A slow one
+    makes fewer versions meanwhile, and applies it. A codec's noise is then taken back with no
+    discount, so a fault must show there at the size that it has with none."""
+    applied = [delta for delta, judgement in record.judgements.items() if judgement.applied]
     quiet = {
-        delta
-        for delta in deltas
+        delta: discount
+        for delta in ([] if noise.is_lossless(record) else applied)
         if record.scenario.regions[delta_parts(delta)[0]].name == "tokyo"
-        and record.judgements[delta].line["discount"] <= 1 / 3
+        and (discount := record.judgements[delta].line["discount"]) <= 1 / 3
     }
     places = sorted(map(delta_parts, quiet))
-    among = [each for each in deltas if places and places[0] <= delta_parts(each) <= places[-1]]
+    among = [each for each in applied if places and places[0] <= delta_parts(each) <= places[-1]]
     assert len(among) == len(quiet), "there was only one cut"
-    return [delta for delta in deltas if delta not in quiet]
+    return quiet
 
 
 @pytest.mark.parametrize("times", [0, 2])
@@ -56,17 +58,22 @@ def test_the_marks_show_every_delta_or_report_it(run, times):
     weights, unjudged = Weights(record, version), set(marks.unjudged(record, version))
     assert bool(unjudged) == any("P2 in the marks" in note for note in unchecked_in(record))
 
-    # Deltas have cells of their own, so all of them can be falsified in one record.
-    for delta, factor in weights.of_delta.items():
-        for update in record.carried.get(delta, []):
-            for step in update.steps:
-                record.marks[step["mark"]] += (times - 1) * factor * update.receipts[0]["share"]
-    caught = re.findall(r"marks of delta (\S+)", " ".join(marks.applied_exactly_once(record)))
+    def caught(discounts):
+        # Deltas have cells of their own, so all of them can be falsified in one record.
+        forged = Record.load(folder)
+        for delta, factor in weights.of_delta.items():
+            for update in forged.carried.get(delta, []):
+                size = factor / discounts.get(delta, 1) * update.receipts[0]["share"]
+                for step in update.steps:
+                    forged.marks[step["mark"]] += (times - 1) * size
+        return re.findall(r"marks of delta (\S+)", " ".join(marks.applied_exactly_once(forged)))
 
     assert weights.of_delta
-    assert weights.of_delta.keys() - caught <= unjudged
+    assert weights.of_delta.keys() - caught({}) <= unjudged
     # A delta whose only site was killed before its receipt has nothing to be compared with.
-    hidden = loud(record, unjudged & record.carried.keys())
+    hidden, quiet = unjudged & record.carried.keys(), quiet_in(record)
+    if quiet:
+        hidden -= quiet.keys() & caught(quiet)
     assert len(hidden) <= (len(weights.of_delta) / 10 if codec == "4-bit" else 0)
 
 
@@ -74,17 +81,20 @@ def test_the_marks_show_every_delta_or_report_it(run, times):
 def test_one_wrong_update_in_a_delta_does_not_pass_for_noise(run, times):
     record = Record.load(run[1])
     version, cells = snapshot_version(record), marks.Cells(record)
-    weights = Weights(record, version)
+    weights, quiet = Weights(record, version), quiet_in(record)
 
     def is_caught(update):
         forged, marked = list(record.marks), [step["mark"] for step in update.steps]
         for cell in marked:
-            forged[cell] += (times - 1) * weights.bounds(update)[0]
+            forged[cell] += (times - 1) * weights.bounds(update)[0] / quiet.get(update.delta, 1)
         return bool(marks.Expectation(record, cells, version, forged).misfit(marked))
 
-    deltas = loud(record, weights.of_delta)
-    updates = [update for delta in deltas for update in record.carried.get(delta, [])]
-    assert sum(map(is_caught, updates)) > 0.9 * len(updates)
+    updates = [update for delta in weights.of_delta for update in record.carried.get(delta, [])]
+    caught = [update for update in updates if is_caught(update)]
+    assert len(caught) > 0.9 * len(updates)
+    # Nor may the many updates from the cut make up for others.
+    found, made = (sum(x.delta not in quiet for x in each) for each in (caught, updates))
+    assert found > 0.9 * made
 
 
 def test_updates_lost_from_every_delta_do_not_pass_for_noise(run):
