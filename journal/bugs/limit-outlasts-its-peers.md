@@ -11,7 +11,7 @@ And a peer that hung in its warm-up got the only working site limited.
 
 **Tests.** `SizeLimit.APhaseThatBeginsAtTheEndOfADecayCountsOnceTheLastHasLeft` and the one after it.
 
-**Cost.** A wrong site that outlasts its peers passes once its schedule has brought it under that bar.
+**Cost.** A wrong site that outlasts its peers passes once its schedule has brought it under that bar. That [spoiled exports](limited-site-ends-last.md), and is now so only if the site was never far over it.
 
 **Peers that stay joined and idle** still upheld any limit. They now uphold it only on work of over twice that peak. The bar is lower than after they have left, since Adam's first steps set a high peak, and a pause must not free 20 times the rate.
 `SizeLimit.APhaseThatBeginsAtTheEndOfADecayCountsThoughTheLastStaysJoined` failed before.

@@ -136,6 +136,7 @@ double SizeLimit::Judge(const Piece& work, const StepSize& usual, const StepSize
   const StepSize earlier = record_.passed() == 0 ? StepSize() : past();
   record_.set_limited_steps(passes ? 0 : static_cast<float>(work.steps));
   if (passes) {
+    record_.clear_wrong();
     record_.set_passed(std::min(kYoungFor, record_.passed() + 1));
     record_.set_steps(static_cast<float>(record_.steps() + work.steps));
     record_.set_step(static_cast<float>(std::max(work.step, kFall * record_.step())));
@@ -183,17 +184,25 @@ double SizeLimit::JudgeAlone(const Piece& work, double paused_peak, double known
   return Judge(work, own, past());
 }
 
+void SizeLimit::NoteExcess(const Piece& work, const StepSize& usual, double peak) {
+  if (work.size <= kTimesExpected * std::max(peak, usual.if_noise) * std::sqrt(work.steps)) return;
+  // Beside the end of a decay, these may be the large first steps of a next phase's optimizer.
+  const bool peers_have_decayed = kTimesExpected * usual.if_noise < peak;
+  record_.set_wrong(peers_have_decayed ? std::min(kProvenAfter, record_.wrong() + 1)
+                                       : kProvenAfter);
+}
+
 bool SizeLimit::IsWrongForAnyPhase(const Piece& work, double peak, bool peers_pause) const {
-  const double once_usual = peak * std::sqrt(work.steps);
-  if (peers_pause) return work.size > kSameRate * once_usual;
-  if (record_.has_lead() && record_.like_peers() < kProvenAfter) return false;
-  return work.size > kTimesExpected * once_usual;
+  if (!peers_pause && record_.has_lead() && record_.like_peers() < kProvenAfter) return false;
+  return record_.wrong() >= kProvenAfter ||
+         work.size > (peers_pause ? kSameRate : kTimesExpected) * peak * std::sqrt(work.steps);
 }
 
 bool SizeLimit::IsLike(const SizeLimit& other) const {
   const auto stage = [](const proto::SizeRecord& of) {
     return std::tuple(of.limited_steps() > 0, of.passed() == 0, of.passed() < kNewFor,
-                      of.passed() < kYoungFor, of.like_peers() < kProvenAfter, of.alone());
+                      of.passed() < kYoungFor, of.like_peers() < kProvenAfter, of.alone(),
+                      of.wrong() < kProvenAfter);
   };
   const auto near = [](float one, float two) { return one <= kAlike * two && two <= kAlike * one; };
   const proto::SizeRecord& theirs = other.record_;

@@ -62,6 +62,11 @@ class SizeLimit {
   double JudgeAlone(const Piece& work, double paused_peak, double known_steps);
   // Whether no peer works or pauses. A later judge has no other way to know that they have left.
   void SetAlone(bool alone) { record_.set_alone(alone); }
+  // Call after Judge has cut this work beside peers. A rate that was once plainly wrong is no next
+  // phase later, when a schedule has brought it under the run's `peak`.
+  void NoteExcess(const Piece& work, const StepSize& usual, double peak);
+  // Its next process may have been mended.
+  void ForgetExcess() { record_.clear_wrong(); }
   // Whether its limit stands while its peers are away. They may have been ending a decay, so any
   // size that was once usual is open to it. Once they have left, so are somewhat larger ones, and a
   // single peer that it was never like may have been the wrong one.

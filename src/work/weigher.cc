@@ -124,6 +124,7 @@ double Weigher::Limit(const Contribution& work, Member& member, const Testimony&
   const bool peers_pause = testimony.some_pause || peers_return;
   const std::vector<const Member*>& witnesses = testimony.witnesses;
   const std::size_t peers = witnesses.size() - (member.size.if_noise > 0 ? 1 : 0);
+  if (work.restarted) limit.ForgetExcess();
   limit.SetAlone(peers == 0 && !peers_pause);
   // Only work that counts in full can acquit a member, so none is its own witness.
   if (limit.was_limited() && testimony.largest.if_noise > 0) {
@@ -144,7 +145,9 @@ double Weigher::Limit(const Contribution& work, Member& member, const Testimony&
   } else {
     limit.BesideSeveralPeers();
   }
-  return limit.Judge(piece, usual, testimony.usual_past);
+  const double factor = limit.Judge(piece, usual, testimony.usual_past);
+  if (factor < 1) limit.NoteExcess(piece, usual, testimony.peak);
+  return factor;
 }
 
 std::vector<Stride> Weigher::Strides(const Expected& expected) const {

@@ -460,6 +460,57 @@ TEST(SizeLimit, APhaseThatBeginsAtTheEndOfADecayCountsOnceTheLastHasLeft) {
   }
 }
 
+// Adam's first steps are 4 times its later ones.
+double AdamsSize(int round) { return std::max(1.0, 4 / std::sqrt(1.0 + round)); }
+
+// The rounds in which a member is limited after its peers have ended their 200. From round `from`
+// it has `times` their rate, which decays to `end`.
+int LimitedAfterItsPeers(double times, int from, double end, bool only_pause, unsigned seed = 1) {
+  Members all(3 + seed % 3, seed);
+  all.only_pause = only_pause;
+  for (int round = 0; round < 200; ++round) {
+    std::ranges::fill(all.rates, AdamsSize(round) * std::lerp(1.0, end, round / 199.0));
+    if (round >= from) all.rates[0] *= times;
+    if (round == static_cast<int>(seed * 37 % 250)) all.ReplaceWeigher();
+    all.Round();
+  }
+  std::fill(all.rates.begin() + 1, all.rates.end(), 0);
+  return all.Limited(40)[0];
+}
+
+TEST(SizeLimit, AWrongRateStaysLimitedIfItsMemberEndsLast) {
+  for (unsigned seed = 0; seed < 12; ++seed) {
+    for (const double end : {1.0, 0.1, 0.01}) {
+      for (const auto& [times, from] : {std::pair(15, 0), {30, 0}, {30, 20}, {100, 100}}) {
+        EXPECT_EQ(LimitedAfterItsPeers(times, from, end, seed % 2 == 0, seed), 40)
+            << seed << " " << end << " " << times << " " << from;
+      }
+    }
+  }
+}
+
+// A next phase at that rate sends the same.
+TEST(SizeLimit, KnownBugSoDoesOneThatWasNeverFarAboveTheRunsLargestSize) {
+  KnownBug([] { EXPECT_EQ(LimitedAfterItsPeers(30, 160, 0.1, false), 40); });
+}
+
+TEST(SizeLimit, TheLargeFirstStepsOfANextPhaseDoNotKeepItLimited) {
+  for (const double rate : {1, 2, 3}) {
+    Members all(3);
+    all.only_pause = false;
+    for (const double last : {1.0, 0.1}) {
+      all.rates = {0, last, last};
+      all.Limited(80);
+    }
+    for (int round = 0; round < 40; ++round) {
+      all.rates[0] = rate * AdamsSize(round);
+      all.Round();
+    }
+    all.rates = {rate, 0, 0};
+    EXPECT_EQ(all.Limited(40)[0], 0) << rate;
+  }
+}
+
 TEST(SizeLimit, APeerThatHungInTheWarmUpLimitsNoSizeThatHasCountedSince) {
   Members all(3);
   all.rates = {0.01, 0.01, 0};
