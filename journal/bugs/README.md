@@ -4,6 +4,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 [The known issues](../../README.md#known-issues) list those that are open.
 
 - [With Accelerate and DeepSpeed, a schedule ran once for each rank](accelerate-deepspeed-schedule-runs-fast.md)
+- [Under Accelerate, a loader that drew on two sets trained a batch twice at each break, with no record](accelerate-holds-one-batch-in-all.md)
 - [Accelerate read a stream ahead unnoticed](accelerate-reads-a-stream-ahead.md)
 - [The counter of acknowledged tokens fell while a hub recovered](acknowledged-tokens-start-again.md)
 - [After an edit on one rank, the others' advice named no parameter](advice-names-no-parameter.md)
@@ -17,9 +18,12 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A backup held the cluster file of the machine that made it](backup-takes-a-stale-cluster-file.md)
 - [A backup took the model's files from the command's own folder](backup-trusts-its-own-folder.md)
 - [One bad handshake ended a running site](bad-handshake-ends-site.md)
+- [A site exits with 1 if its last update is the last try of a bad sample (open)](bad-last-sample-fails-the-site.md)
 - [An Offer that the hub called a violation was made again for ever](bad-offer-is-retried-for-ever.md)
 - [A bar didn't end a file that a site had open](bar-misses-an-open-file.md)
+- [Samples that were barred by index could count as skipped, against the manual](barred-samples-count-as-skipped.md)
 - [A Trainer's stream that was mapped in batches lost the last rows of each file](batched-map-loses-tails.md)
+- [A Trainer whose stream made its own batches died with a TypeError](batched-stream-crashes-a-trainer.md)
 - [The adaptive beat slowed at a constant learning rate](beat-slows-at-a-constant-rate.md)
 - [`begin` started the run over, and the spares' copies were overwritten](begin-overwrites-the-last-copy.md)
 - [A mistaken `headwater begin` started a second history](begin-starts-a-second-history.md)
@@ -31,6 +35,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A backup to a bucket left the region in bursts (partly open)](bucket-backup-bursts.md)
 - [A buffer that went back to its first infinity was exported with an old value (open for other huge values)](buffer-back-at-infinity.md)
 - [Buffers left the values that sites gave them](buffers-add-up.md)
+- [One burst of loss made a sound path count as lossy](burst-of-loss-condemns-a-path.md)
 - [A busy hub kept a silent site for longer than T](busy-hub-keeps-a-silent-site.md)
 - [A Slurm job that was still busy at its time limit never ran again](busy-job-is-not-queued-again.md)
 - [A busy rank handed nothing in if an optimizer had sat out the last step](busy-rank-mid-step.md)
@@ -51,6 +56,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The simulator called a true verdict false](checker-misses-a-last-entry.md)
 - [A distributed checkpoint's load was undone in a new run](checkpoint-load-in-new-run.md)
 - [A checkpoint starved a thin hub's sketch for good](checkpoint-starves-sketch.md)
+- [Closing an old stream stopped the new one that had its open files](closed-stream-stops-its-heir.md)
 - [Under `outer_rate` alone, an export held steps that nobody had made](closing-adds-steps-that-nobody-made.md)
 - [Closing on the prediction exported a worse model than the sites had (partly open)](closing-amplifies-last-noise.md)
 - [A closing version applied a residual of any age as fresh](closing-applies-ancient-work.md)
@@ -154,6 +160,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Two old disks among five voters undid acknowledged versions](former-voters-fork-the-run.md)
 - [An fp16 export had infinities](fp16-export-has-infinities.md)
 - [An fp8 buffer of ones reached another site as 56](fp8-buffer-read-as-number.md)
+- [The batch that Accelerate had read ahead counted as trained once its loader was freed](freed-loader-loses-a-batch.md)
 - [After a burst of versions, fresh work was discounted](fresh-work-is-discounted.md)
 - [A hub that was frozen or cut off confirmed work that no version could take](frozen-hub-confirms-stale-work.md)
 - [A pipeline with a wholly frozen stage couldn't join](frozen-stage-cannot-join.md)
@@ -198,6 +205,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A killed backup's upload stayed in the bucket (partly open)](killed-upload-stays.md)
 - [A hub that was behind spent its link on kept versions](laggard-fetches-history.md)
 - [A large edit outside `editing` stops a sound job (open)](large-clip-stops-a-job.md)
+- [A hub on a thin link fetched a large entry again and again (partly open)](large-entry-is-fetched-many-times.md)
 - [A large ledger entry was sent again and again on a thin link](large-entry-is-sent-again.md)
 - [A finite float64 buffer above 3.4e38 kept a site out, as "not finite" (partly open)](large-float64-buffer-is-called-nan.md)
 - [A sound model with large weights had every delta refused](large-weights-are-refused.md)
@@ -232,6 +240,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A new run silently started from an earlier run's weights](leftover-first-weights.md)
 - [With two loaders, Lightning made unrecorded repeats, or left a done batch untrained](lightning-miscounts-two-loaders.md)
 - [A limit that outlasted its peers cut sound work](limit-outlasts-its-peers.md)
+- [A limited site's last steps counted in full (open for a rate that was never far over the run's peak)](limited-site-ends-last.md)
 - [A NumPy line search and a loop of two optimizers were taken for each other](line-search-is-refused.md)
 - [Links that fell to a small part of their budget stalled versions](link-falls-without-notice.md)
 - [A region whose link can't carry a sketch loses its work](link-too-thin-for-a-sketch.md)
@@ -278,6 +287,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A version of -1 was taken for the largest number](negative-version-is-huge.md)
 - [An `editing` block inside another stopped the job](nested-editing-stops-the-job.md)
 - [A change of addresses made every head give way to an empty spare](new-address-fences-every-head.md)
+- [After a restore and a later restripe, a hub with an empty disk aborted at each start](new-disk-aborts-after-a-restripe.md)
 - [A new epoch of Lightning passed for a loader that begins again](new-epoch-passes-for-a-cycle.md)
 - [A change to `channels_last` after `join` was refused as an edit](new-layout-is-refused.md)
 - [A new leader limited a region that the old one counted in full](new-leader-limits-sound-region.md)
@@ -297,6 +307,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The next run on a machine admitted no site](next-run-admits-no-site.md)
 - [An export lacked the last work, for want of a closing version](no-closing-version.md)
 - [Under plain averaging a thin region never got a sketch](no-momentum-gets-no-sketch.md)
+- [A run from a backup of 0.3.0 had no quarantines, and nothing said so (open)](old-backup-drops-quarantines.md)
 - [A sound backup of 0.3.0 was refused as malformed](old-backup-with-hidden-file.md)
 - [A program of the last release loaded the new library, and crashed](old-binary-meets-new-library.md)
 - [A replaced head's disk hid a spare's newer copy from `verify --export`](old-disk-hides-a-newer-copy.md)
@@ -308,7 +319,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Old spares turned a second run from a backup into the first](old-spares-replace-a-second-branch.md)
 - [An earlier `unpin` undid a confirmed pin](old-unpin-comes-back.md)
 - [A site that once changed an integer buffer erased the others' later writes](old-write-erases-newer.md)
-- [A returning hub still lacked older entries after 90 s (open)](older-entries-come-slowly.md)
+- [A returning hub still lacked older entries after 90 s](older-entries-come-slowly.md)
 - [With an older transformers, a fast member ended early](older-trainer-quits-early.md)
 - [One of two DeepSpeed engines skipped a step, and the repeat had no record](one-engines-skip-hides-a-repeat.md)
 - [One hub's `history` key deleted every hub's kept versions](one-hub-erases-history.md)
@@ -395,6 +406,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The books lost refused tokens in a hub's crash](refused-tokens-vanish.md)
 - [A leader could abort if a region was added while it heard no hub](region-added-while-no-hub-is-heard.md)
 - [A residual that was dropped on its way was never sent again](relay-drops-a-residual.md)
+- [A relay stopped while a spare needed the vote behind it](relay-leaves-during-a-handover.md)
 - [A relay stopped before the hub behind it](relay-stops-before-its-hub.md)
 - [With one-way firewalls, hubs used dead relays and missed live ones](relays-are-told-the-wrong-way.md)
 - [After an operator's quarantine, a site of noise was never caught again](released-noise-is-never-caught.md)
@@ -421,7 +433,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A write that a version had was sent again, over a newer one](resent-write-erases-newer.md)
 - [After a reset, checkpoints couldn't be saved or loaded](reset-breaks-checkpoints.md)
 - [A reset forgets the unconfirmed writes of earlier updates](reset-forgets-earlier-writes.md)
-- [After a reset, Adam's steps were 11 times too large](reset-makes-adams-steps-huge.md)
+- [After a reset, Adam's steps were 11 times too large (partly open)](reset-makes-adams-steps-huge.md)
 - [A Megatron site that was reset while it waited for samples stayed NaN](reset-while-waiting-keeps-nan.md)
 - [The rest of a huge update ruined the model after a hub's crash](rest-of-huge-update-counts.md)
 - [What a delta left took the share of the next](rest-takes-the-next-share.md)
@@ -442,10 +454,12 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [After a plain restore, a mixture no longer followed the run's steps](restore-sets-a-mixture-back.md)
 - [`restore` waited for a bare majority's follower that was behind in applying](restore-waits-for-a-slow-follower.md)
 - [A budget that was put right stayed dead for minutes](restored-budget-stays-dead.md)
+- [After a restore, a hub that was behind added its refused work to the restored model](restored-model-gets-refused-work.md)
 - [After a restore or a start from a backup, a drained run's export lacked applied steps](restored-run-is-never-closed.md)
 - [No hub served again after a restore and a restripe](restripe-after-restore.md)
 - [`restripe` silently left a pinned version out](restripe-drops-pin.md)
 - [Revoked credentials worked again after `restripe`](restripe-forgets-revocations.md)
+- [`restripe` lost a kept version whose checkpoint wasn't written yet](restripe-loses-an-unwritten-version.md)
 - [`restripe` refused a hub that had stopped before the drain](restripe-refuses-a-hub-that-missed-the-drain.md)
 - [`serve` refused what `restripe` had made of a spare's disk](restriped-spare-looks-old.md)
 - [A resumed site followed the wrong place in its schedule](resume-forgets-lead.md)
@@ -480,6 +494,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Some schedules didn't go back with the run](schedule-misses-a-rewind.md)
 - [`catch_up` ran a scheduler that stops counting to a rate of zero](scheduler-runs-away.md)
 - [A sealed delta hid an outage from its region's prediction](sealed-delta-hides-an-outage.md)
+- [The search lists sound samples of a zipped set as failed (partly open)](search-fails-a-sound-sample.md)
+- [A mixture never ended if a set lost its weight during the search for a bad sample](search-hangs-at-weight-zero.md)
+- [The search for a bad sample never ended in a loop over two zipped sets](search-never-ends-in-zipped-sets.md)
 - [The search for a bad sample hung in a loop with two sets](search-waits-in-another-set.md)
 - [`join` dropped a second DeepSpeed optimizer](second-deepspeed-optimizer-is-dropped.md)
 - [A second `leave` confirmed work that was in no version](second-leave-succeeds.md)
@@ -503,6 +520,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Trainers that shuffled one stream with different seeds didn't split it](shuffled-stream-is-not-shared.md)
 - [A job's SIGTERM killed the loader's workers, so the loop neither saved nor left](sigterm-kills-loader-workers.md)
 - [Silent connections used up the descriptors that a hub keeps for its disk](silent-connections-use-the-reserve.md)
+- [Trainers of uneven speed ended a fifth short of a single pass (partly open)](single-pass-misses-rows.md)
 - [A mixture with a Sinkhorn router was exported as a Mixtral](sinkhorn-is-no-mixtral.md)
 - [Open: a site that is a round behind at a shift misses the next rounds](site-behind-the-donor-misses-rounds.md)
 - [A site averaged an int64 buffer that the run holds exactly](site-keeps-its-own-int64.md)
@@ -542,6 +560,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A site gave up on a sound sample beside bad ones](sound-sample-is-accused.md)
 - [A spare admitted a site whose revocation was confirmed](spare-admits-revoked.md)
 - [A spare that couldn't recover erased the workers' stamps](spare-erases-vouching.md)
+- [A slow head gave way to a spare that was as slow](spare-is-as-slow.md)
 - [A spare that started without its head didn't know of a third voter](spare-misses-the-third-voter.md)
 - [A spare from before `format --again` fenced the new run's head](spare-of-an-earlier-start.md)
 - [After a spare takes a replica's stripe 0 on a thin link, the region's work didn't count for minutes](spare-on-a-thin-link.md)
@@ -558,6 +577,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [After a cut, stale writes of integers erased another site's later ones](stale-write-hides-a-later-one.md)
 - [A hub that started on a full disk exited](start-on-full-disk-exits.md)
 - [Starting a run over forgot its revocations](starting-over-forgets-revocations.md)
+- [A job couldn't restart from a distributed checkpoint that had its loader too](stateful-loader-blocks-a-restart.md)
 - [A resumed StatefulDataLoader made samples done that it had dropped](stateful-loader-loses-samples.md)
 - [A `StatefulDataLoader`'s workers died of the job's SIGTERM](stateful-loaders-workers-die.md)
 - [A site in a checkpoint hid a load into a new run](stateful-site-wipes-first-load.md)
@@ -576,7 +596,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A clean stop lost receipted work when versions were slow](stop-outlasted-by-slow-versions.md)
 - [A stop over very thin links ran out of time, and lost unjudged work](stop-over-thin-links.md)
 - [A stop without a leader lost work, and exited with 0](stop-without-a-leader-loses-work.md)
-- [With the hubs stopped, `remove-region` removes a promoted voter (open)](stopped-run-removes-a-voter.md)
+- [With the hubs stopped, `remove-region` removed a promoted voter](stopped-run-removes-a-voter.md)
 - [A stray file among the credentials stopped commands](stray-credential-files.md)
 - [One stray version made `status` call a stalled run advancing](stray-version-hides-a-stall.md)
 - [Short epochs over a stream lost rows](stream-break-loses-rows.md)
@@ -643,6 +663,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A tensor that was untied after `join` was trained but never sent](untied-tensor-is-never-sent.md)
 - [A frozen tensor that was cast up from fp16 was refused in a bf16 run](upcast-frozen-tensor-is-refused.md)
 - [The manual's upgrade installed the new commands before the drain](upgrade-cannot-drain.md)
+- [The upgrade made a run with one damaged old entry unreadable (partly open)](upgrade-needs-every-entry.md)
 - [An upgraded run paid out the old release's closing version again](upgrade-repeats-closing.md)
 - [After an upgrade, a packed stream was no longer handed out](upgrade-takes-a-stream-from-the-run.md)
 - [An upgraded run's export said that it lacked tensors which no file needs (a contract)](upgraded-export-warns-of-buffers.md)
@@ -657,6 +678,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`verify --export` gave an old version if the disk lacked a chapter](verify-stops-at-a-missing-chapter.md)
 - [A drain closed a restored closing version again](version-is-closed-twice.md)
 - [After all hubs crashed, a version's digest could be all zeros](version-loses-its-digest.md)
+- [Two heads on very slow disks gave up together](very-slow-heads-give-up-together.md)
 - [A voter without a spare stopped during another head's handover](voter-leaves-during-a-handover.md)
 - [`vouch` called a sound disk "empty, damaged or replaced"](vouch-calls-a-sound-disk-empty.md)
 - [`status` offered `vouch` for a disk that a spare had replaced](vouch-for-a-replaced-head.md)
@@ -668,7 +690,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Each wait for samples skipped a step of the schedule](waits-skip-schedule-steps.md)
 - [After a warm restart of the learning rate, every update was refused](warm-restart-is-refused.md)
 - [Newcomers that warmed up got the run's first site limited](warm-up-limits-first-site.md)
-- [A site that warms up while its hub is down can be limited (open)](warm-up-outlasts-a-crash.md)
+- [A site that warmed up while its hub was down was limited (open for a schedule that jumps)](warm-up-outlasts-a-crash.md)
 - [A Lightning job with weight averaging ends in an error (open)](weight-averaging-ends-in-an-error.md)
 - [A region whose link was widened stayed behind for minutes](widened-link-gets-no-room.md)
 - [`resume` failed at a hub whose worker had lost the WAN](wishes-die-at-a-hub-with-a-cut-stripe.md)

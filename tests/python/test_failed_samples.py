@@ -1,12 +1,14 @@
 """A sample that sites give up on is listed as failed, and its pass is done only without it."""
 
+import random
 import time
-from itertools import repeat
+from itertools import repeat, zip_longest
 
 import numpy as np
 import pytest
 from command import objects, output
 from headwater import Data
+from known_bug import known_bug
 from local_run import PATIENCE_S, step_until
 from tally import Tally, after_each_wait
 
@@ -128,6 +130,37 @@ def test_the_search_ends_though_the_bad_samples_set_loses_its_weight(plain_run, 
                 other.train([[1], [1]])
             step_until(lambda: tally.site.progress.steps > 0)
     assert batches.passes_done == [0, 1]
+
+
+def train_in_step(run, size, bad, name=""):
+    """Each step has a batch of each of two sets, while those last. Returns what has failed."""
+    tally, names = Tally(run, 2 * size), [f"web{name}", f"code{name}"]
+    both, steps = [tally.site.batches(Data(each, size), 4) for each in names], 0
+    while any(each.remain() for each in both):
+        for web, code in zip_longest(*both, fillvalue=[]):
+            rows = [*web, *(size + each for each in code)]
+            tally.site.before_update()
+            tally.counts[rows] += np.nan if bad & {*rows} else 1
+            tally.site.step(len(rows))
+            assert (steps := steps + 1) < 50 * size
+    tally.site.close()
+    return {at * size + x for at in (0, 1) for x in failed_in(run, f"--set={names[at]}")}
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_the_search_ends_though_no_step_lacks_either_of_two_sets(plain_run, seed):
+    dice = random.Random(seed)
+    size = dice.choice([8, 12, 24])
+    bad = {*dice.sample(range(2 * size), 1 + seed % 2)}
+    failed = train_in_step(plain_run, size, bad)
+    assert bad <= failed
+    assert {*np.flatnonzero(plain_run.exported()["counts"] == 0)} == failed
+
+
+def test_a_sound_sample_does_not_fail_for_being_in_every_step_with_a_bad_one(plain_run):
+    failed = [train_in_step(plain_run, 1, {bad}, name=bad) for bad in (0, 1)]
+    with known_bug("the loop never trains one without the other"):
+        assert failed == [{0}, {1}]
 
 
 def test_rows_that_are_always_skipped_make_their_file_fail(plain_run):
