@@ -604,3 +604,9 @@ One also needs `leaving={lima}`, since it renders the chart with no cluster to l
 With that mended, the relay took over within 6.3 s in all of 600 runs, 50 at a time on one core. So the limit is 15 s again.
 
 A relayed parcel keeps its 5 s, where it first had 1 s. Its route is checked by itself, so that time measures only the machine: the slowest in such runs took a second. `LossyPathTest` holds the 1 s in virtual time.
+
+## A sketch of versions without momentum
+
+The simulator allows a sketch the error of S + 1 versions' moves, and took a move from the momentum alone. After two versions without momentum it so allowed no error at all.
+Hubs have gone by the version's own move there since a74b3de3. `--kind stripes --spares --seeds 810052` showed the gap: the error was 0.61, and one version had moved 1.87.
+The check now takes such a version's move from its own calculation of the weights. Buffers must still be exact, and the bound is the same for all other versions.

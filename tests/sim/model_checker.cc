@@ -169,12 +169,18 @@ void ModelChecker::OnSketched(RegionId region, const Version& version,
       const proto::OuterRule rule = chosen_.at(chosen_.IndexOf(number)).rule();
       const double pace =
           rule.rate() + rule.look_ahead() * std::sqrt(1 - std::pow(rule.momentum(), 2));
+      // Once the momentum has ended, only a version's own move tells the pace.
+      const bool is_plain = number > 0 && !chosen_.layout()->holds_buffers(shard) &&
+                            !chosen_.at(chosen_.IndexOf(number)).has_restore() &&
+                            rule.momentum() == 0 &&
+                            chosen_.at(chosen_.IndexOf(number - 1)).rule().momentum() == 0;
       double own = 0;
       for (std::uint64_t at = range.first; at < range.end(); ++at) {
         const double weight = weights_[number][at];
         const double momentum = momenta_[number][at];
+        const double moved = is_plain ? weight - weights_[number - 1][at] : pace * momentum;
         own += std::pow(sketch[at] - weight - rule.look_ahead() * momentum, 2) -
-               std::pow(1.01 * most * pace * momentum, 2) - std::pow(kTolerance * weight, 2);
+               std::pow(1.01 * most * moved, 2) - std::pow(kTolerance * weight, 2);
       }
       least = std::min(least, own);
     }
