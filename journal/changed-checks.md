@@ -563,7 +563,7 @@ The expected failure for [a narrow count](bugs/int64-count-is-rounded.md) had be
 |---|---|---|
 | A spare mends its copy | Its expected failure was deleted with the fix, and no test needed the keeper to scrub | It is back, as an ordinary test |
 | A loader that the loop has left | It lost the case of a site that goes on with its own data, when that part of the fix was undone | That case is an expected failure |
-| A burst of models | Sanitized builds had ten times the time | The old limit is back, and so is the known issue |
+| A burst of models | Sanitized builds had ten times the time | The old limit is back. The test [now takes 3 s there](bugs/burst-test-is-slow-under-asan.md) |
 | The marks of tokyo's cut | Any number of its deltas could be left out | Only one unbroken run of them |
 | `status` with a cut-off voter | It asked 5 times, where it had asked 10 | 10 |
 | A batch's tries in every pass | It used up two of three tries | All three |

@@ -96,7 +96,7 @@ Both builds used Clang. They ran the 1,364 C++ tests other than the simulator's,
 | ASan and UBSan, at 9d0a7abf | No report in 665 tests of regions, readers, the client, the network and the hub. One case of the same test **failed** |
 
 That test takes 4 s under TSan. Under ASan it took 32 to 49 s when it was run again, most likely because that build leaves the block codec unoptimized.
-With `-O1`, the codec had not compiled after six minutes of a core. Without the check of scopes, the test was no faster. So the test can still fail in `make sanitize` on a busy machine.
+With `-O1`, the codec had not compiled after six minutes of a core. Without the check of scopes, the test was no faster. [Other flags have since mended that](bugs/burst-test-is-slow-under-asan.md).
 
 The simulator's 23 tests were too slow to run in full. `sim.agreement` ran under both builds, and `sim.hubs` under TSan, with no failed seed and only the same false report.
 At 9d0a7abf, three seeds of each of the 23 passed under ASan and UBSan.

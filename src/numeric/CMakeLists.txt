@@ -1,7 +1,9 @@
 find_package(hwy REQUIRED)
 headwater_library(numeric LINK hw_config hwy::hwy)
 
-# With a check on every access, its unrolled kernels take many minutes to optimize.
-if(HEADWATER_SANITIZE MATCHES "address|undefined")
-  set_source_files_properties(block_codec.cc PROPERTIES COMPILE_OPTIONS -O0)
+# With UBSan's checks of every pointer, its unrolled kernels take many minutes to optimize.
+# ASan still checks each access.
+if(HEADWATER_SANITIZE MATCHES undefined)
+  set_source_files_properties(block_codec.cc PROPERTIES
+                              COMPILE_OPTIONS -fno-sanitize=null,object-size,pointer-overflow)
 endif()
