@@ -7,6 +7,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Under Accelerate, a loader that drew on two sets trained a batch twice at each break, with no record](accelerate-holds-one-batch-in-all.md)
 - [Accelerate read a stream ahead unnoticed](accelerate-reads-a-stream-ahead.md)
 - [The counter of acknowledged tokens fell while a hub recovered](acknowledged-tokens-start-again.md)
+- [A machine that was never formatted admits no site after a reboot in a cut (open)](added-region-keeps-no-note.md)
 - [After an edit on one rank, the others' advice named no parameter](advice-names-no-parameter.md)
 - [The load that `export` advised took nothing from a folder](advised-load-matches-no-name.md)
 - [Alerts lost sight of a peer once its credential had expired](alerts-lose-an-expired-peer.md)

@@ -132,6 +132,24 @@ def test_a_cut_off_hub_refuses_a_disk_of_an_earlier_start_with_the_same_file(tmp
             assert not hubs.events("late", "model")
 
 
+def test_a_machine_that_was_never_formatted_admits_a_site_after_a_reboot_in_a_cut(tmp_path):
+    with Hubs(tmp_path, SETTINGS, regions=["north", "east"], non_voters=["east"]) as hubs:
+        shutil.rmtree(hubs.home("east") / "formatted")
+        hubs.begin("east")
+        hubs.kill(*hubs.processes)
+        shutil.rmtree(tmp_path / "east.run")
+        hubs.serve("east")
+        hubs.site("late", "east")
+        eventually(
+            lambda: (
+                "nothing but its disk" in hubs.status("east").get("waiting_for", "")
+                or hubs.events("late", "model")
+            )
+        )
+        with known_bug("only the package and `format` make the folder for its note"):
+            assert hubs.events("late", "model")
+
+
 @pytest.mark.parametrize("late", ["east", "north@1"])
 def test_a_machine_with_the_file_of_another_start_takes_no_part(tmp_path, late):
     with Hubs(tmp_path, SETTINGS, spares=1, regions=["north", "east"], non_voters=["east"]) as hubs:
