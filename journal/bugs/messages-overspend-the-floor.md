@@ -23,6 +23,9 @@ With all three, two runs peaked at 99.6% and 99.5%, and kept every promise. The 
 
 The same scenario then peaked at 99.2%, in one run. Without the second fix, its test sends 100.3% too. The run with 1,000 sites was not repeated.
 
+**A search for more causes** in virtual time found none. Six of 32 thin regions returned from a cut at once, with floods and messages of drawn sizes, and seven seeds peaked at 85% to 92% of a budget.
+That test still passed with the limit on overdrafts or the wait of a packed message taken out, so it shows little, and was not kept. It had no handshakes and no TCP.
+
 **A wrong guess.** We suspected the swaps of revocations, which no budget counts at the hub that asks. A swap takes 1,250 bytes each way, or 0.2% of those 5 s, and the hub that answers counts it as a handshake.
 
 **Tests.** `CrowdedLinkTest.*`, `LargeTrafficTest.BurstsOfTinyMessagesFitAThinLinkWithTheirHeaders`, `TrafficTest.ALongMessageCrossesTheThinnestLink`, and `CutPolicyTest.VersionsLeaveTheLeaderTimeToTellOfThem`.

@@ -537,6 +537,12 @@ TEST_F(ReturningHead, LetsItsSpareFinishAndBecomesTheNextSpare) {
   EXPECT_TRUE(head_.stance().willing);
 }
 
+TEST_F(ReturningHead, IsNotTheHolderBeforeItHasHeardItsSpare) {
+  head_ = Placement({0, 2, 1, 2s}, Claim{0, 7}, now_);
+  spare_.OnHeard(0, head_.stance());
+  EXPECT_EQ(spare_.HolderOf(0), 1);
+}
+
 TEST_F(ReturningHead, TakesItsStripeBackOnceTheRunNeedsItsVote) {
   spare_.OnOtherReplicas({});
   Run(1s);

@@ -309,47 +309,6 @@ class CrowdedLinkTest : public LargeTrafficTest {
 TEST_F(CrowdedLinkTest, ManyShortMessagesFit) { ExpectToFit(60, 300); }
 TEST_F(CrowdedLinkTest, AFewLongOnesFit) { ExpectToFit(3, kSmallMessageBytes); }
 
-// Six regions on thin links return from a cut at once, and all hubs have much to tell each other.
-TEST_F(LargeTrafficTest, DrawnMessagesFitThinLinksThatReturnFromACut) {
-  constexpr double kShare = 0.12;
-  constexpr RegionId kCut = 6;
-  const auto for_cut_paths = [&](const auto& call) {
-    for (RegionId from = 0; from < regions_; ++from) {
-      for (RegionId to = 0; to < regions_; ++to) {
-        if (from != to && std::min(from, to) < kCut) call(from, to);
-      }
-    }
-  };
-  for (Hub& hub : hubs_) {
-    hub.traffic.SetShare(kShare);
-    hub.header_bytes = kIpv4HeaderBytes;
-  }
-  Run(6s);
-  for (Hub& hub : hubs_) hub.in = hub.out = {};
-  std::mt19937 random(1);
-  for (std::uint32_t session = 2; session <= 3; ++session) {
-    flights_.clear();
-    for_cut_paths([this](RegionId from, RegionId to) { CloseOneWay(from, to); });
-    Run(1s * (1 + random() % 6));
-    for_cut_paths([&](RegionId from, RegionId to) {
-      hubs_[from].traffic.OpenOutbound(to, session, 2 * OneWay(from, to));
-      hubs_[to].traffic.OpenInbound(from, session);
-    });
-    for (RegionId from = kCut; from < regions_; ++from) Flood(from, random() % kCut);
-    for (int burst = 0; burst < 8; ++burst) {
-      for_cut_paths([&](RegionId from, RegionId to) {
-        Bytes noise(1 + random() % (kSmallMessageBytes >> random() % 4));
-        for (std::byte& each : noise) each = static_cast<std::byte>(random());
-        hubs_[from].traffic.Add(
-            {from, to, wire::SMALL_MESSAGE, 0, {}, "", MakeBlob(std::move(noise))});
-      });
-      Run(100ms * (random() % 20));
-    }
-  }
-  EXPECT_GT(hubs_[0].in.share(), 0.7 * kShare);
-  for (const Hub& hub : hubs_) EXPECT_LT(std::max(hub.in.share(), hub.out.share()), kShare);
-}
-
 TEST_F(TrafficTest, ALongMessageCrossesTheThinnestLink) {
   hubs_[0].traffic.SetShare(4 * kLeastKbitSOfWorker * 1000.0 / 8 / kBudgetBytesPerS);
   Run(5s);

@@ -35,9 +35,10 @@ void Placement::OnHeard(MachineId from, const Stance& stance) {
     unwilling_until_ = {};
   }
   if (claim_ && claim_->stripe == stance.claim->stripe &&
-      Outranks(from, *stance.claim, rules_.self, *claim_) && !HoldsOn() &&
-      !(stance.listens && TakesOver())) {
-    Become(std::nullopt);
+      Outranks(from, *stance.claim, rules_.self, *claim_) && !HoldsOn()) {
+    if (!stance.listens || !TakesOver()) return Become(std::nullopt);
+    // It will wait once it has heard this machine, and is not the holder meanwhile.
+    others_[from].stance.value().claim.reset();
   }
 }
 
