@@ -182,13 +182,13 @@ Bowls SoundRun(std::uint64_t seed, std::optional<float> momentum = std::nullopt)
   Bowls run(job, seed);
   for (int phase = 0; phase < 4; ++phase) {
     run.Run(30 + static_cast<int>(dice.Below(120)));
-    std::fill_n(run.sites.begin(), 1 + dice.Below(run.sites.size()),
-                Bowls::Site{.offset = dice.OneOf({run.sites[0].offset, 0.1F, 0.5F, -3.0F}),
-                            .drift = dice.OneOf({0.0F, 0.003F, 0.03F, -0.1F}),
-                            .growth = dice.OneOf({1.0F, 1.02F, 1.05F}),
-                            .floor = dice.OneOf({0.0, 0.1, 1.0}),
-                            .spikes = dice.OneOf({0.0, 0.0, 0.02, 0.3}),
-                            .slower = dice.OneOf({1, 1, 3})});
+    const Bowls::Site changed{.offset = dice.OneOf({run.sites[0].offset, 0.1F, 0.5F, -3.0F}),
+                              .drift = dice.OneOf({0.0F, 0.003F, 0.03F, -0.1F}),
+                              .growth = dice.OneOf({1.0F, 1.02F, 1.05F}),
+                              .floor = dice.OneOf({0.0, 0.1, 1.0}),
+                              .spikes = dice.OneOf({0.0, 0.0, 0.02, 0.3}),
+                              .slower = dice.OneOf({1, 1, 3})};
+    std::fill_n(run.sites.begin(), 1 + dice.Below(run.sites.size()), changed);
   }
   run.Run(100);
   return run;
