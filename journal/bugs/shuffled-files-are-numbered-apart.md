@@ -17,6 +17,9 @@ No fix lets such a site train: it would need the first site's names, or the firs
 **Third fix.** A stream that the user had named wasn't checked at all, since its rows may differ at each read. Its likeness now has two signs of the numbering: the files' names in the run's order, and the first rows of eight files, as stored and before any map.
 A site is refused only if both differ. Names alone would refuse a sound copy with other names, and rows alone a generator that puts its site's paths or own random numbers into them. Rows that are the same in all eight files are no sign.
 
+An independent test of that fix had sound copies refused, whose rows held their site's folder. A name was read from all of a source's fields, and so had a table's rows or the site's download settings in it. For a table of a million rows, that also took 19 s and 1.4 GB.
+An object of the package `datasets` now counts only by the path that it wraps. A table's shards have no names, and count as listed.
+
 **What is left.** A renamed copy with the first site's list and seed is refused, though 0.3.0 took it: `test_a_renamed_copy_that_is_listed_and_shuffled_alike_may_train` is expected to fail. Numbering by the list would let it in, but that was the first fix, which lost rows.
 Sites aren't told apart if their orders differ only outside the eight files, or if one name stands for other files at each site. A set that 0.3.0 began has no likeness, and so no check.
 

@@ -18,7 +18,11 @@ The Trainer steps only after its planned count of batches. So such data comes in
 | Honour the default of `passes=1` too | Every job that only names its set would end after one pass |
 | Force a step on fewer batches | The Trainer decides that in a local variable |
 
-**What is left.** The schedule still follows `max_steps`, so a job that the data ends hasn't finished its decay. A site would have to hear how much of a pass is done. `test_the_schedule_ends_with_the_last_pass` is expected to fail.
+**What went wrong.** The first form ended only when the run had no samples left. But the run makes the most passes that any site has asked for. In an independent test, a site that came after a second phase had opened the same set made nine more passes at the full rate.
+The job now also ends once its own number of passes is done.
+
+**What is left.** A pass with failed samples isn't done, so in such a run the job goes on until those are barred. The manual gives the second phase a set of its own.
+The schedule still follows `max_steps`, so a job that the data ends hasn't finished its decay. A site would have to hear how much of a pass is done. `test_the_schedule_ends_with_the_last_pass` is expected to fail.
 
 **Tests.** `test_trainer_passes.py`.
 

@@ -103,7 +103,8 @@ class LeasedLoader:
         self, site: TorchSite, loader: Any, data: Data | None, undo: ExitStack, per_step: int = 1
     ) -> None:
         self._site, self._undo, self._outer = site, undo, loader
-        self.has_end = bool(data and data.passes)
+        self._passes = (data and data.passes) or 0
+        self.has_end = self._passes > 0
         self.is_over = False  # The run has made those passes.
         self.together = per_step if self.has_end else 1  # Of the loop's batches.
         self._batches: Iterator[Any] | None = None  # This epoch's, if the data has an end.
@@ -158,7 +159,7 @@ class LeasedLoader:
         self, read: Callable[..., Any], batches: Iterator[Any], *given: object, **named: object
     ) -> Any:
         """A loader ends when no sample is free, but other sites may yet give some back."""
-        if self._batches is None and not self._wait_for_samples():
+        if self._has_made_passes() or (self._batches is None and not self._wait_for_samples()):
             return [], None
         self._batches = batches if self._batches is None else self._batches
         while not (found := read(self._batches, *given, **named))[0] and self._wait_for_samples():
@@ -170,6 +171,12 @@ class LeasedLoader:
             )
         return found
 
+    def _has_made_passes(self) -> bool:
+        """The run's samples go on if another site has asked for more, as a second phase may."""
+        done = self._feed.supply.passes_done[0] if self._feed else 0
+        self.is_over = self._site._ranks.most(done) >= self._passes
+        return self.is_over
+
     def _wait_for_samples(self) -> bool:
         """Whether any have come. Every rank takes part, to hand in the site's last steps."""
         site, feed, has_waited = self._site, self._feed, False
@@ -177,7 +184,7 @@ class LeasedLoader:
             site._idle()
             time.sleep(ENDING_POLL_S)
             has_waited = True
-        self.is_over = outlook == Outlook.DONE
+        self.is_over = outlook == Outlook.DONE or self._has_made_passes()
         if has_waited and not self.is_over:
             site._after_wait()
         return not self.is_over

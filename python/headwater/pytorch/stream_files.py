@@ -181,6 +181,9 @@ def _name_of(source: Any, cut: Cut, depth: int = 3) -> list[str]:
         return [re.sub("[0-9]+", lambda found: found[0].zfill(20), cut(str(source)))]
     if isinstance(source, list | tuple):
         return [word for each in source if depth for word in _name_of(each, cut, depth - 1)]
+    if type(source).__module__.startswith("datasets."):
+        # A table's shard has no name, and what wraps a path also has the site's own settings.
+        return _name_of(getattr(source, "args", ())[:1], cut, depth)
     if isinstance(held := getattr(source, "__dict__", source), dict):
         return _name_of([each for each in held.values() if not callable(each)], cut, depth)
     return [repr(source)]

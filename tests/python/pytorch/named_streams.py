@@ -7,8 +7,11 @@ import random
 
 import datasets
 import headwater
+import pyarrow
 import torch
+from datasets.utils.file_utils import FilesIterable
 from headwater.pytorch.loaders import LeasedLoader
+from headwater.pytorch.stream_files import StreamFiles
 
 FILES = 12
 # Each gives a file's path at the first site or at the second.
@@ -37,6 +40,24 @@ def stream_of(site, names, rows, listed, shuffles):
     return stream.map(lambda row: {"row": os.urandom(8)})
 
 
+def table_of(site):
+    """Its rows have the site's folder, and its shards have no names."""
+    rows = {"path": [f"/{site}/{row}" for row in range(FILES)], "row": range(FILES)}
+    table = datasets.Dataset(pyarrow.table(rows), fingerprint=f"at{site}").shuffle(seed=0)
+    return table.to_iterable_dataset(FILES)
+
+
+def archives_of(site):
+    """The package wraps each path with the site's settings."""
+
+    def rows_in(paths):
+        yield from ({"row": site} for _ in paths)
+
+    settings = datasets.DownloadConfig(cache_dir=f"/cache-{site}")
+    paths = [FilesIterable.from_urlpaths(f"/{site}/{file}", settings) for file in range(FILES)]
+    return datasets.IterableDataset.from_generator(rows_in, gen_kwargs={"paths": paths})
+
+
 def is_taken(site, stream, name, workers):
     loader = torch.utils.data.DataLoader(stream, num_workers=workers)
     with contextlib.suppress(headwater.RefusedError), contextlib.ExitStack() as undo:
@@ -55,3 +76,9 @@ with headwater.join(torch.nn.Linear(2, 2)) as site:
         assert is_taken(site, first, str(case), workers=0), case
         found = is_taken(site, second, str(case), workers=int(dice.random() < 0.2))
         assert bool(found) == (is_alike and can_tell), case
+    for make, at in itertools.product([table_of, archives_of], range(2)):
+        assert is_taken(site, make(at), make.__name__, workers=0), make
+        assert is_taken(site, make(at).shuffle(seed=at), make.__name__, workers=0), make
+
+shuffled = StreamFiles(table_of(0).shuffle())
+assert [row for index in shuffled.order for row in shuffled.file(index)] == [*table_of(0)]

@@ -3,7 +3,9 @@
 import json
 import random
 import sys
+import time
 from collections import Counter
+from itertools import islice
 from pathlib import Path
 
 import headwater
@@ -32,6 +34,19 @@ def test_it_ends_with_its_passes_and_saves(plain_run, caplog):
 
 def test_a_trainer_that_asks_for_a_single_pass_ends_with_it(plain_run):
     assert sorted(job_of(plain_run, 80, max_steps=15).train().model.rows) == [*range(80)]
+
+
+@pytest.mark.parametrize("done", [40, 80])
+def test_it_ends_with_its_own_passes_though_another_site_has_asked_for_more(plain_run, done):
+    other = Climber(plain_run, tokens_per_step=LENGTH)
+    with other.site:
+        for _ in islice(other.site.batches(Data("rows", 80, passes=None), 8), done // 8):
+            other.climb(1)
+    job = job_of(plain_run, 80, max_steps=2000)
+    job.each_step = lambda: time.sleep(0.02)
+    steps = len(job.train().rates)
+    assert objects("data", plain_run.folder)[0]["passes_done"] > 0
+    assert steps == 0 if done == 80 else 5 <= steps < 1900
 
 
 def test_data_that_was_given_no_passes_goes_on(plain_run):
