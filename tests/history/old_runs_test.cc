@@ -6,6 +6,22 @@
 namespace headwater::sim {
 namespace {
 
+TEST(OldRuns, AnEmptyHeadGetsACheckpointThoughEachIsSoonDeleted) {
+  ScriptedRun run({.history = 0});
+  for (RegionId region = 0; region < 3; ++region) {
+    run.config(region).checkpoint_every = 1;
+    run.config(region).beat = BeatKind::kFastest;
+    run.world().region(region).bytes_per_s *= 100;
+    for (RegionId peer = 0; peer < 3; ++peer)
+      run.world().link(region, peer).delay = std::chrono::milliseconds(1);
+  }
+  ASSERT_TRUE(run.Advance(20));
+  for (int disk = 0; disk < 10; ++disk) {
+    run.ReplaceDisk(2);
+    ASSERT_TRUE(run.Until([&] { return run.head(2).agreement().voting(); }, 10)) << disk;
+  }
+}
+
 TEST(OldRuns, AnEmptyHeadWorksBeforeItHasTheOldEntriesAndVotesAfter) {
   for (const bool is_spare : {false, true}) {
     SCOPED_TRACE(is_spare);

@@ -28,6 +28,11 @@ void CatchUp::OnInventory(RegionId from, const proto::Inventory& inventory) {
   stocks_[from] = {inventory, context_.now()};
   for (const proto::CheckpointRef& offer : inventory.checkpoints())
     context_.book.Need(offer.version());
+  // If the lease came too late, these offers too may be gone by the next regular choice.
+  if (checkpoint_ && std::ranges::count(inventory.checkpoints(), checkpoint_->id.version,
+                                        &proto::CheckpointRef::version) == 0) {
+    reconsider_at_ = {};
+  }
 }
 
 bool CatchUp::StillArriving(std::uint64_t version) const {
