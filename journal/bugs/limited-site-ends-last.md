@@ -8,15 +8,17 @@ In 5 of 14 runs the export's loss was 0.07 to 0.17, against 0.039. With 40 steps
 **Cause.** Once the peers have left, a limit stood only on work of over 5 times the run's peak. Adam's first steps make that peak 4 times the usual size, and a decay lowers the wrong site too. Nothing remembered that the site had been far over the bar.
 
 **Fix.** A member's record remembers it, until the member passes or one of its sites starts again. The limit then stands at any size, until the work is back near that of the peers' end.
-One piece over the bar is enough while the peers have at least a fifth of their peak. After a decay it takes 16, since a next phase's optimizer has large first steps too.
+One piece over the bar is enough within the peers' first 16. Later it takes 16 such pieces, since a next phase's optimizer has large first steps too.
 With the 40 more steps, four runs now end at 0.041 to 0.043.
+
+**The fix's own bug,** which an independent test found. At first one piece was enough whenever the peers had a fifth of their peak. A sound next phase at 3 times the peak, after a decay to a quarter, then stayed limited to its end.
 
 | Not built | Why |
 |---|---|
 | A peak that leaves out the first steps | Steps agree for long in a young model, and a decay would still free the site |
 | Keeping each limit for a while after the peers have left | A sound next phase would lose as much again |
 
-**Cost.** A next phase with over 5 times the run's peak stays limited after its own decay has brought it under that, until its site restarts or the peers are forgotten.
+**Cost.** A next phase that has over 5 times the run's peak for 16 pieces, beside the last one's sites, stays limited after its own decay has brought it under that, until its site restarts or the peers are forgotten.
 
 **What stays.** A rate that goes wrong late in a decay may never be 5 times the peak. It passes once its peers have left, since a next phase at that rate sends the same.
 

@@ -184,12 +184,11 @@ double SizeLimit::JudgeAlone(const Piece& work, double paused_peak, double known
   return Judge(work, own, past());
 }
 
-void SizeLimit::NoteExcess(const Piece& work, const StepSize& usual, double peak) {
-  if (work.size <= kTimesExpected * std::max(peak, usual.if_noise) * std::sqrt(work.steps)) return;
-  // Beside the end of a decay, these may be the large first steps of a next phase's optimizer.
-  const bool peers_have_decayed = kTimesExpected * usual.if_noise < peak;
-  record_.set_wrong(peers_have_decayed ? std::min(kProvenAfter, record_.wrong() + 1)
-                                       : kProvenAfter);
+void SizeLimit::NoteExcess(const Piece& work, double peak, std::uint32_t age) {
+  if (work.size <= kTimesExpected * peak * std::sqrt(work.steps)) return;
+  // A few may be the large first steps of a next phase, unless the first phase has only just begun.
+  record_.set_wrong(age < kProvenAfter ? kProvenAfter
+                                       : std::min(kProvenAfter, record_.wrong() + 1));
 }
 
 bool SizeLimit::IsWrongForAnyPhase(const Piece& work, double peak, bool peers_pause) const {

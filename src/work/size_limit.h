@@ -63,8 +63,9 @@ class SizeLimit {
   // Whether no peer works or pauses. A later judge has no other way to know that they have left.
   void SetAlone(bool alone) { record_.set_alone(alone); }
   // Call after Judge has cut this work beside peers. A rate that was once plainly wrong is no next
-  // phase later, when a schedule has brought it under the run's `peak`.
-  void NoteExcess(const Piece& work, const StepSize& usual, double peak);
+  // phase later, when a schedule has brought it under the run's `peak`. `age` is the most pieces
+  // that one of its peers has passed.
+  void NoteExcess(const Piece& work, double peak, std::uint32_t age);
   // Its next process may have been mended.
   void ForgetExcess() { record_.clear_wrong(); }
   // Whether its limit stands while its peers are away. They may have been ending a decay, so any

@@ -99,6 +99,7 @@ Weigher::Testimony Weigher::Hear(const Expected& expected) const {
     if (member.limit.was_limited()) continue;
     heard.peak = std::max<double>(heard.peak, member.limit.record().peers_peak());
     heard.steps = std::max<double>(heard.steps, member.limit.record().steps());
+    heard.pieces = std::max(heard.pieces, member.limit.record().passed());
     if (is_witness) {
       heard.largest = {std::max(heard.largest.if_agreeing, member.size.if_agreeing),
                        std::max(heard.largest.if_noise, member.size.if_noise)};
@@ -146,7 +147,8 @@ double Weigher::Limit(const Contribution& work, Member& member, const Testimony&
     limit.BesideSeveralPeers();
   }
   const double factor = limit.Judge(piece, usual, testimony.usual_past);
-  if (factor < 1) limit.NoteExcess(piece, usual, testimony.peak);
+  if (factor < 1)
+    limit.NoteExcess(piece, std::max(testimony.peak, usual.if_noise), testimony.pieces);
   return factor;
 }
 

@@ -94,8 +94,9 @@ class Weigher {
     bool some_are_away = false;
     bool some_pause = false;
     bool some_are_unheard = false;
-    double peak = 0;   // The largest size that was ever usual.
-    double steps = 0;  // The most that one of them has made.
+    double peak = 0;           // The largest size that was ever usual.
+    double steps = 0;          // The most that one of them has made,
+    std::uint32_t pieces = 0;  // and has passed, while those are few.
   };
 
   [[nodiscard]] bool Stays(const std::string& member, const Expected& expected) const;

@@ -42,14 +42,16 @@ TEST(OtherRegions, TheirSizeLeavesOutTheRegionsOwnAndLimitedOnes) {
     judgement.mutable_tally()->add_updates(2);
     return judgement;
   };
+  const auto limits_a_site = [](RegionId region) { return region == 5; };
+  add(5, 1);
   add(0, 1);
   add(1, 1).mutable_cutback()->set_limit(0.1F);
   add(2, 1).set_applied(false);
   add(3, 1).mutable_tally()->clear_updates();
-  EXPECT_EQ(ForeignSizeIn(manifest, 0).if_noise, 0);
+  EXPECT_EQ(ForeignSizeIn(manifest, 0, limits_a_site).if_noise, 0);
   add(4, 3);
-  EXPECT_EQ(ForeignSizeIn(manifest, 0).if_agreeing, 3);
-  EXPECT_EQ(ForeignSizeIn(manifest, 0).if_noise, 6);
+  EXPECT_EQ(ForeignSizeIn(manifest, 0, limits_a_site).if_agreeing, 3);
+  EXPECT_EQ(ForeignSizeIn(manifest, 0, limits_a_site).if_noise, 6);
 }
 
 TEST(OtherRegions, OnlyTwoOrMoreWithMostOfTheSharesAreWitnesses) {

@@ -496,18 +496,22 @@ TEST(SizeLimit, KnownBugSoDoesOneThatWasNeverFarAboveTheRunsLargestSize) {
 
 TEST(SizeLimit, TheLargeFirstStepsOfANextPhaseDoNotKeepItLimited) {
   for (const double rate : {1, 2, 3}) {
-    Members all(3);
-    all.only_pause = false;
-    for (const double last : {1.0, 0.1}) {
-      all.rates = {0, last, last};
-      all.Limited(80);
+    for (const double end : {0.5, 0.25, 0.1}) {
+      for (const double before : {0, 1}) {
+        Members all(3);
+        all.only_pause = false;
+        for (const double last : {1.0, end}) {
+          all.rates = {before * last, last, last};
+          all.Limited(80);
+        }
+        for (int round = 0; round < 40; ++round) {
+          all.rates[0] = rate * AdamsSize(round);
+          all.Round();
+        }
+        all.rates = {rate, 0, 0};
+        EXPECT_EQ(all.Limited(40)[0], 0) << rate << " " << end << " " << before;
+      }
     }
-    for (int round = 0; round < 40; ++round) {
-      all.rates[0] = rate * AdamsSize(round);
-      all.Round();
-    }
-    all.rates = {rate, 0, 0};
-    EXPECT_EQ(all.Limited(40)[0], 0) << rate;
   }
 }
 

@@ -56,16 +56,17 @@ ForeignWork ForeignWorkIn(const proto::Manifest& manifest, RegionId self, Swatch
   return work;
 }
 
-StepSize ForeignSizeIn(const proto::Manifest& manifest, RegionId self) {
+StepSize ForeignSizeIn(const proto::Manifest& manifest, RegionId self,
+                       const std::function<bool(RegionId)>& limits_a_site) {
   const auto sum = [](const auto& all) { return std::accumulate(all.begin(), all.end(), 0.0); };
   std::vector<StepSize> sizes;
   for (const proto::Judgement& judgement : manifest.judgements()) {
     if (!judgement.applied() || judgement.delta().region() == self) continue;
+    if (judgement.cutback().has_limit() || limits_a_site(judgement.delta().region())) continue;
     const proto::Tally& tally = judgement.tally();
     const double steps = sum(tally.steps()) / sum(tally.updates());
     const double size = tally.size() * steps;
-    if (std::isnormal(size) && size > 0 && !judgement.cutback().has_limit())
-      sizes.push_back(StepSize::Of(size, steps));
+    if (std::isnormal(size) && size > 0) sizes.push_back(StepSize::Of(size, steps));
   }
   return UsualSize(sizes);
 }
@@ -79,7 +80,11 @@ ForeignWork OtherRegions::In(VersionNumber version, const proto::Patches& step) 
   const Result<proto::Manifest> manifest = context_.ledger.Read(context_.ledger.IndexOf(version));
   if (!manifest.ok()) return {};
   ForeignWork work = ForeignWorkIn(*manifest, context_.self, JoinPatches(step), deltas_);
-  work.size = ForeignSizeIn(*manifest, context_.self);
+  work.size = ForeignSizeIn(*manifest, context_.self, [this](RegionId region) {
+    return std::ranges::any_of(context_.ledger.books(region).site_records(), [](const auto& site) {
+      return SizeLimit(site.second).was_limited();
+    });
+  });
   return work;
 }
 

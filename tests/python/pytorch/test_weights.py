@@ -111,6 +111,29 @@ def test_another_region_vouches_for_a_site_whose_only_neighbours_rate_is_far_too
         train_until_many_count_in_full(sites[-1].site)
 
 
+def test_a_limited_site_of_another_region_vouches_for_nobody(tmp_path):
+    with LocalRun(tmp_path / "run", hub=LocalRun.PREDICTABLE) as run:
+
+        def newest(sites):
+            return np.array(
+                [max((x.last_update for x in each.site.receipts), default=0) for each in sites]
+            )
+
+        def train(sites):
+            version, updates = sites[0].site.version.number + 20, newest(sites) + 50
+            step_until(
+                lambda: sites[0].site.version.number > version and all(newest(sites) > updates),
+                *(each.step for each in sites),
+            )
+
+        sound = [Stepper(run, False, 1, region) for region in ("north", "south")]
+        train(sound)
+        wrong = [Stepper(run, False, 1000, region) for region in ("north", "south")]
+        train(sound + wrong)
+        train([sound[0], *wrong])
+        assert "limited" in wrong[0].site.receipts[-1].reason
+
+
 def is_limited_after_an_outage(folder, uses_torch, *, rate, agree, alone):
     """400 noisy steps at 20 times the rate are as large as 400 sound ones that agree."""
     with LocalRun(folder / str(rate), hub=LocalRun.PREDICTABLE) as run:
