@@ -16,3 +16,8 @@
 **Fix.** The file has the last row's flags. The test is unchanged. Side by side on busy cores, each case took 3 s, and the old build's failed after 60 s.
 
 **Cost.** That file takes 37 core-seconds more to compile. UBSan no longer reports a bad pointer there that is never used. ASan still reports one that is used, and UBSan's checks of alignment, shifts and overflows stay.
+
+## What is left
+
+The simulator's tests have never run in full under a sanitizer. On busy cores, ten seeds of `sim.hubs` took 35 s under ASan. At that pace its 1,000 seeds need about 1,750 s on two cores, and its limit is 1,200 s.
+A hundredth of each test's seeds, and at least two, passed with no report.
