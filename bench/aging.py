@@ -31,6 +31,14 @@ def is_whole(run: Machines, region: int) -> bool:
     return bool(status.get("version")) and not status["waiting_for"]
 
 
+def vote_after_vouching(run: Machines) -> bool:
+    """The written disks can't prove that they are current, and most regions never answer."""
+    waiting = [region for region in range(REPLICAS) if not run.status(region).get("voting")]
+    for region in waiting:
+        run.ask(region, "vouch")
+    return not waiting
+
+
 def start(run: Machines, versions: int, options: argparse.Namespace) -> None:
     run.emulate_wan(REGIONS, options.rtt_ms, options.mbit_s)
     run.format(REGIONS, REPLICAS, options.mbit_s, beat=1.0)
@@ -44,6 +52,10 @@ def start(run: Machines, versions: int, options: argparse.Namespace) -> None:
         for stripe in range(run.stripes):
             run.serve(region, stripe)
         run.start(f"site-{region}", region, "bench-aging", run.folder, region)
+        run.serve(region, run.stripes)  # A hub takes no word for its disk while its spare is down.
+    seconds_until(lambda: vote_after_vouching(run))
+    for region in range(REPLICAS):
+        run.kill(run.name(region, run.stripes), wipe=True)
     seconds_until(lambda: all(incarnation_at_work(run, region) > 1 for region in range(REPLICAS)))
 
 

@@ -102,8 +102,9 @@ class Machines(ExitStack):
         self.processes[name].kill()
         self.processes.pop(name).wait()
         if wipe:
-            shutil.rmtree(self.folder / "data" / name)
-            shutil.rmtree(self.folder / f"{name}.run")
+            for folder in self.folder / "data" / name, self.folder / f"{name}.run":
+                if folder.exists():  # A new spare has written nothing.
+                    shutil.rmtree(folder)
 
     def command(self, region: int, program: str, *words: object) -> list[str]:
         enter = self._places[region]["enter"] if self._places else []
