@@ -62,7 +62,7 @@ The 31 runs had 224 faults of hubs, with 63 old disks and 50 empty ones. The las
 | Alarm | Cause |
 |---|---|
 | `verify` called a hub damaged | [A bug](bugs/verify-stops-at-a-missing-chapter.md) |
-| A gap of 24 s between versions | Unexplained. Eight clusters shared four cores just then, and the same seed held with more room. That doesn't prove starvation |
+| A gap of 24 s between versions | Unexplained. Eight clusters shared four cores just then, and the same seed held with more room. [Starvation alone makes such gaps](suspects-of-stalls.md#starved-hubs-make-such-gaps) |
 | A run waited for `vouch` | The load rebooted a replica while an emptied one still fetched, at 2.5 Mbit/s. The manual says that this needs an operator. The load now waits, and the seed held |
 | Four runs' buffers had snapshots of old work | The checker had the earlier rule, which left those out |
 | A site held a recent step at its region's share | The checker's mistake: the site had long work in a drain, and so merged no model |

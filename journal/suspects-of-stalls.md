@@ -9,5 +9,16 @@ Earlier checks left four suspicions. Each was run again on crowded cores.
 | [An undo once waited over 100 s](bugs/undo-waits-for-a-slow-disk.md) | Four runs at once of that bug's test | All 16 restores took under 20 s. Not seen again |
 | The audit saw [gaps of 24 to 34 s](outside-checks.md) while other clusters shared its cores | Five hubs, their sites and the emulator on one core, with two kills of the leader | The longest gap was 2.7 s |
 
-The last is not settled. Sixteen busy loops on that core changed nothing, not even the count of versions, so they probably starved nobody.
-[Restarts that strike each new leader](bugs/restarts-stop-versions.md) gave gaps of that size, and are mended, but nothing shows that those runs met them.
+Sixteen busy loops on that core changed nothing, not even the count of versions, so they probably starved nobody: the kernel shares a core out by session.
+
+## Starved hubs make such gaps
+
+We ran the audit twice with one seed, with three regions of one machine on one core, and no faults but cuts. One run got 60 busy loops on its core for 75 s, each in a session of its own.
+
+| Run | The longest wait for a version | For a round | P1 to P5 and P8 |
+|---|---|---|---|
+| Alone | 2 s | 2 s | Held |
+| With the loops | 19 s | 20 s | Held |
+
+The gap ended at about the time that the loops did. So starved cores are enough for such a gap, and the run goes on by itself afterwards. In the earlier runs, other clusters had been on the same cores just then,
+and the same seeds held alone. Nothing recorded their share of a core, so that starvation caused *those* gaps stays an inference. [Restarts that strike each new leader](bugs/restarts-stop-versions.md) give gaps of that size too.

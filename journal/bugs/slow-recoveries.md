@@ -14,7 +14,9 @@ So no slower build is needed to explain it, though each figure is one run.
 
 **Still not explained.**
 
-- The cold spare. `bench/run aging --versions 600000` had printed no row after five minutes on four crowded cores, and we stopped it.
+- The cold spare. We first blamed crowded cores when `bench/run aging` printed no row in five minutes. In fact the benchmark was broken: [the roll call](../roll-call.md) waited for its five regions that never run. It now vouches for its disks.
+  With 2 stripes, the spare's work counted after 9.4 s at 100 versions, and after 19.3 s at 600,000, each as the last of four faults. As an old run's first fault it took 9.9 s. So age alone isn't the cause, but each figure is one run.
+  Left to try: trace the fourth fault, whose 10 s more are as long as the chapters' wait for a verdict.
 - At 13B values: 34 s without a version, a busy hub that showed few versions, machines that went unheard during a gift, and 66 to 102 s for 128 ranks to join. Even a pilot needs 120 GB, so none was run again.
   A gift is now [one stripe's](../kept-rounds.md), which shortens the transfer during which machines went unheard.
 

@@ -11,4 +11,7 @@ The time of any call would have marked every spare of a large model as slow.
 
 **Cost.** A spare that takes 150 ms a sync no longer relieves a head that takes a second.
 
+**What is left,** as an independent test found. If both disks turn very slow at the same moment, the stalled head makes too little to copy, and the spare's last syncs are from before. The head then still gives way.
+Left to try: a small write of the spare's own, now and then. `Placement.KnownBugASlowHeadStaysWhileItsSparesDiskIsUntried` is expected to fail.
+
 **Tests.** `Placement.ASpareWhoseEverySyncIsSlowSaysSoThoughItsDiskIdles` and `WatchedFiles.SyncsAreSlowOnlyWhileAllOfTheLastFewWere`. The finder's script passes. It takes minutes, and is not in the suite.

@@ -19,7 +19,12 @@ from a thread that doesn't use the disk, and now ping when it changes.
 
 In the finder's script, the two heads then went 40 s apart at 4 s a call, and 54 s apart at 2.5 s. Versions went on.
 
-**Cost.** Heads whose disks all stall keep their stripes, and versions stay slow. A stalled head doesn't count a voter that it reaches only through a relay.
+**Cost.** Heads whose disks all stall keep their stripes, and versions stay slow.
+
+**The fix made a lesser bug,** which an independent test found. Standings travel only on direct paths, so a stalled head can't count a voter with spares that it reaches through a relay.
+With three voters and one cut pair, a head at 4 s a call went after 139 s, or not within 170 s, where it took 32 s before. Its region's work doesn't count meanwhile, and versions go on.
+A relayed voter without spares now counts. To count the others unheard would bring back the first bug, which stops the run. Left to try: let each hub pass on its peers' standings with its routes.
+`MeshTest.KnownBugAPeerBehindARelayIsSteadyAlsoIfItHasASpare` is expected to fail.
 
 **What is left.** A disk that hangs, or keeps taking over twice `takeover_s` for a call, still counts as a crash. On most voters at once, that [stops the run](handovers-at-a-planned-stop.md).
 

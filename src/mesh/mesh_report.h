@@ -42,8 +42,8 @@ struct MeshReport {
   std::uint64_t outranked_by = 0;
   // At stripe 0: the peers that are in reach, also while it stands aside, and may be voting.
   std::vector<RegionId> voters;
-  // At stripe 0: the peers with direct paths both ways whose votes aren't about to move. They have
-  // no spares, or last said that they vote and that their disks work.
+  // At stripe 0: the peers in reach whose votes aren't about to move. They have no spares, or
+  // last said, on a direct path, that they vote and that their disks work.
   std::vector<RegionId> steady;
   std::uint64_t refusals = 0;
   std::vector<RefusedPeer> refused;  // In the last few seconds.

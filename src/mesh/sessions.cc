@@ -213,8 +213,9 @@ void Sessions::Report() {
     }
     const PeerConnections& connections = peers_[peer].connections;
     const Standing standing = Standing::OfRank(rivals_.RankOf(peer));
-    if (connections.outbound() > 0 && connections.inbound() > 0 &&
-        (!peers_[peer].has_spares || (standing.votes && standing.fit))) {
+    const bool tells = connections.outbound() > 0 && connections.inbound() > 0;
+    if (peers_[peer].has_spares ? tells && standing.votes && standing.fit
+                                : tells || std::ranges::count(report.relayed, peer) > 0) {
       report.steady.push_back(peer);
     }
     if (peers_[peer].leaves_at && peer != self_ && !greeter_.dismissed(peer) &&

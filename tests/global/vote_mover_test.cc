@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "main/known_bug.h"
+
 namespace headwater {
 namespace {
 
@@ -64,40 +66,69 @@ TEST(VoteMover, AVoterWithoutASpareStaysOnlyWhileAnothersSpareNeedsIt) {
 }
 
 // Region 3 has no vote, and stops during the turn of region 0.
-TEST(VoteMover, AHubThatMayRelayAVoteStaysForAHandover) {
-  constexpr Instant kNow{std::chrono::hours(1)};
-  ClusterConfig config{.regions = std::vector<RegionConfig>(4, {.replica = true})};
-  config.regions[3].replica = false;
-  const Ledger ledger;
-  for (const bool relayed_at_first : {false, true}) {
-    for (const bool relayed_later : {false, true}) {
-      HubRoster roster(config, kNow);
-      VoteMover mover(config, ledger, roster, kNow);
-      std::uint64_t serial = 0;
-      const auto may_go = [&](bool relayed, Instant now) {
-        for (RegionId region = 0; region < 4; ++region) {
-          proto::Report report;
-          report.set_nonce(1);
-          report.set_serial(++serial);
-          report.set_voting(region != 3);
-          report.set_moves(region == 0);
-          report.set_leaving(region == 3);
-          report.set_relayed(relayed && region == 2);
-          roster.Take(region, report, kNow);
-        }
-        roster.SetTime(kNow);
-        mover.Review(/*change_is_open=*/false, now);
-        proto::Agenda agenda;
-        agenda.set_may_go(true);
-        mover.Describe(3, agenda);
-        EXPECT_TRUE(agenda.has_moving());
-        return agenda.may_go();
-      };
-      EXPECT_EQ(may_go(relayed_at_first, kNow), !relayed_at_first);
-      EXPECT_EQ(may_go(relayed_later, kNow), !relayed_at_first && !relayed_later);
-      EXPECT_TRUE(may_go(relayed_later, kNow + VoteMover::kTimeToTakeOver / 2));
+class StoppingRelay {
+ public:
+  static constexpr Instant kBegan{std::chrono::hours(1)};
+
+  void Hear(bool relayed, Instant now) {
+    for (RegionId region = 0; region < 4; ++region) {
+      proto::Report report;
+      report.set_nonce(1);
+      report.set_serial(++serial_);
+      report.set_voting(region != 3);
+      report.set_moves(region == 0);
+      report.set_leaving(region == 3);
+      report.set_relayed(relayed && region == 2);
+      roster_.Take(region, report, now);
     }
   }
+
+  bool MayGo(Instant now) {
+    mover_.Review(/*change_is_open=*/false, now);
+    proto::Agenda agenda;
+    agenda.set_may_go(true);
+    mover_.Describe(3, agenda);
+    EXPECT_TRUE(agenda.has_moving());
+    return agenda.may_go();
+  }
+
+  // With everyone heard all the while.
+  bool MayGoAfter(Duration time) {
+    for (Instant now = kBegan; now <= kBegan + time; now += std::chrono::seconds(1)) {
+      Hear(/*relayed=*/true, now);
+      MayGo(now);
+    }
+    return MayGo(kBegan + time);
+  }
+
+ private:
+  ClusterConfig config_{
+      .regions = {{.replica = true}, {.replica = true}, {.replica = true}, {.replica = false}}};
+  Ledger ledger_;
+  HubRoster roster_{config_, kBegan};
+  VoteMover mover_{config_, ledger_, roster_, kBegan};
+  std::uint64_t serial_ = 0;
+};
+
+TEST(VoteMover, AHubThatMayRelayAVoteStaysForAHandover) {
+  constexpr Instant kNow = StoppingRelay::kBegan;
+  for (const bool relayed_at_first : {false, true}) {
+    for (const bool relayed_later : {false, true}) {
+      StoppingRelay relay;
+      relay.Hear(relayed_at_first, kNow);
+      EXPECT_EQ(relay.MayGo(kNow), !relayed_at_first);
+      relay.Hear(relayed_later, kNow);
+      EXPECT_EQ(relay.MayGo(kNow), !relayed_at_first && !relayed_later);
+      EXPECT_TRUE(relay.MayGo(kNow + VoteMover::kTimeToTakeOver / 2));
+    }
+  }
+}
+
+// Its own stop would fail if it stayed longer.
+TEST(VoteMover, KnownBugARelayStaysForALongHandover) {
+  EXPECT_FALSE(StoppingRelay().MayGoAfter(VoteMover::kTimeToTakeOver * 3 / 4));
+  const bool may_go = StoppingRelay().MayGoAfter(VoteMover::kTimeToTakeOver);
+  KnownBug([&] { EXPECT_FALSE(may_go); });
 }
 
 }  // namespace

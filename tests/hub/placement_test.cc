@@ -5,6 +5,8 @@
 #include <random>
 #include <set>
 
+#include "main/known_bug.h"
+
 namespace headwater {
 namespace {
 
@@ -606,6 +608,21 @@ TEST(Placement, ASpareWhoseEverySyncIsSlowSaysSoThoughItsDiskIdles) {
   EXPECT_TRUE(spare.stance().slow_disk);
   spare.OnSyncs(5ms);
   EXPECT_FALSE(spare.stance().slow_disk);
+}
+
+// A stalled head makes nothing to copy, so the spare's syncs are all from before its trouble.
+TEST(Placement, KnownBugASlowHeadStaysWhileItsSparesDiskIsUntried) {
+  Placement head({0, 2, 1, 2s}, Claim{0, 7}, Instant());
+  Placement spare({1, 2, 1, 2s}, std::nullopt, Instant());
+  head.OnOtherReplicas({.in_reach = true});
+  spare.OnSyncs(5ms);
+  for (Instant now; now < Instant(1min); now += 20ms) {
+    head.OnHeard(1, {.willing = true, .copies = {1, 1}, .slow_disk = spare.stance().slow_disk});
+    head.OnDisk(std::chrono::floor<std::chrono::seconds>(now));
+    head.Advance(now);
+    spare.Advance(now);
+  }
+  KnownBug([&] { EXPECT_FALSE(head.ShouldGiveUp()); });
 }
 
 TEST(Placement, ASpareReplacesADiskWhoseEveryCallTakesHalfAMinute) {

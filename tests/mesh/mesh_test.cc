@@ -11,6 +11,7 @@
 #include <random>
 #include <thread>
 
+#include "main/known_bug.h"
 #include "mesh/item.h"
 #include "mesh/standing.h"
 #include "net/channel.h"
@@ -244,6 +245,26 @@ TEST_F(MeshTest, IdlePeersHearAtOnceWhetherAHeadWithASpareIsSteady) {
     meshes_[1]->SetRank(Standing{.able = true, .fit = fit, .votes = true}.rank());
     const auto steady = fit ? std::vector<RegionId>{1, 2} : std::vector<RegionId>{2};
     ASSERT_TRUE(Reports(0, [&](const MeshReport& report) { return report.steady == steady; }));
+  }
+}
+
+TEST_F(MeshTest, KnownBugAPeerBehindARelayIsSteadyAlsoIfItHasASpare) {
+  for (const bool has_spare : {false, true}) {
+    if (has_spare) config_.regions[2].machines.push_back({ReserveAddress()});
+    ClusterConfig cut = config_;
+    cut.regions[2].machines[0].hub_address = ReserveAddress();
+    Start(0, cut);
+    Start(1, config_);
+    Start(2, config_);
+    meshes_[2]->SetRank(Standing{.able = true, .fit = true, .votes = true}.rank());
+    ASSERT_TRUE(Reaches(2, 0));
+    MeshReport last;
+    ASSERT_TRUE(Reports(0, [&](const MeshReport& report) {
+      return (last = report).relayed == std::vector<RegionId>{2};
+    }));
+    const auto check = [&] { EXPECT_THAT(last.steady, testing::Contains(2)); };
+    has_spare ? KnownBug(check) : check();
+    meshes_ = {};
   }
 }
 

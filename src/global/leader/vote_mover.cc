@@ -89,13 +89,14 @@ bool VoteMover::AVoterIsRelayed() const {
 }
 
 // For their votes, or for those that any of them may relay. A stop gives up after a minute without
-// progress, so none is kept that long for a silent spare.
+// progress, so none is kept that long for a silent spare, nor longer as a possible relay.
 bool VoteMover::SpareNeedsLeavers(Instant now) const {
   if (!moving_ || roster_.silence(*moving_, now) >= kTimeToTakeOver / 2) return false;
   const proto::Report& report = roster_.report(*moving_);
   const Census others = Count(now);
   const std::uint32_t majority = config_.voters().majority();
-  const bool are_needed = others.votes < majority || began_relayed_ || AVoterIsRelayed();
+  const bool may_relay = (began_relayed_ || AVoterIsRelayed()) && now < moved_at_ + kTimeToTakeOver;
+  const bool are_needed = others.votes < majority || may_relay;
   return (report.moves() || !report.leaving()) && are_needed &&
          others.votes + others.leavers >= majority && others.staying + 1 >= majority;
 }
