@@ -170,7 +170,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [outside-checks](outside-checks.md) | The independent audit, and what it found at each commit |
 | [changed-checks](changed-checks.md) | A second reading of the tests and checks that were replaced |
 | [contradictions](contradictions.md) | Where the documents of 0.3.0 contradicted each other, and what became of each place |
-| [suspects-of-stalls](suspects-of-stalls.md) | Four suspected stalls that were run again |
+| [suspects-of-stalls](suspects-of-stalls.md) | Suspected stalls that were run again, and why some known ones were left |
 | [loosened-checks](loosened-checks.md) | Checks that were weakened after a failure, and which are strict again |
 | [quicker-ci](quicker-ci.md) | Where CI and the tests waited, and making every test able to fail |
 | [unsteady-tests](unsteady-tests.md) | A hang in CI, and tests that failed now and then |

@@ -22,3 +22,16 @@ We ran the audit twice with one seed, with three regions of one machine on one c
 
 The gap ended at about the time that the loops did. So starved cores are enough for such a gap, and the run goes on by itself afterwards. In the earlier runs, other clusters had been on the same cores just then,
 and the same seeds held alone. Nothing recorded their share of a core, so that starvation caused *those* gaps stays an inference. [Restarts that strike each new leader](bugs/restarts-stop-versions.md) give gaps of that size too.
+
+## Known stalls that were left
+
+Each was judged once more, from its page and not by a new trial, for a small and certain fix. None has one, and each keeps its expected failure.
+
+| Bug | What is left to try | Why it was left |
+|---|---|---|
+| [All links fall](bugs/link-falls-without-notice.md) | Keep sessions and owners through the fall | A fall looks like a cut at first, so that would slow the notice of every real cut. Two smaller changes gained nothing on real hubs. `headwater budget` is a way out |
+| [A cold spare on a thin link](bugs/spare-on-a-thin-link.md) | A sketch before the checkpoint | Its work needs a grant, and a grant before the vote has already shut the old head out of a bare majority |
+| [A cut-off hub on an old disk](bugs/cut-off-reboot-admits-no-site.md) | Two models in one region | It doubles a region's rounds and vectors. The smaller attempt gave a site another history's version, and today no step is lost |
+| A broken connection to one stripe removes the site | Resume half-sent data | Both ends would have to agree on an offset in each upload and download. A mistake there spoils a model, where today the site dials again and loses no step |
+| [A slow path](bugs/lossy-path-is-used.md) | Try the relay beside the path | Even the simpler verdict on loss had [condemned sound paths](bugs/burst-of-loss-condemns-a-path.md) |
+| [Room to catch up](bugs/room-to-catch-up-slows-everyone.md) | Cap it | By calculation, the cap costs more than it saves |
