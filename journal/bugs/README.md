@@ -37,6 +37,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A buffer that went back to its first infinity was exported with an old value (open for other huge values)](buffer-back-at-infinity.md)
 - [Buffers left the values that sites gave them](buffers-add-up.md)
 - [One burst of loss made a sound path count as lossy](burst-of-loss-condemns-a-path.md)
+- [`make sanitize` failed a test that is slow under ASan](burst-test-is-slow-under-asan.md)
 - [A busy hub kept a silent site for longer than T](busy-hub-keeps-a-silent-site.md)
 - [A Slurm job that was still busy at its time limit never ran again](busy-job-is-not-queued-again.md)
 - [A busy rank handed nothing in if an optimizer had sat out the last step](busy-rank-mid-step.md)
@@ -245,6 +246,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A NumPy line search and a loop of two optimizers were taken for each other](line-search-is-refused.md)
 - [Links that fell to a small part of their budget stalled versions](link-falls-without-notice.md)
 - [A region whose link can't carry a sketch loses its work](link-too-thin-for-a-sketch.md)
+- [A returning head passed for the holder while it only listened](listening-head-passes-for-the-holder.md)
 - [A load inside an optimizer's closure went out as work](load-in-closure-is-work.md)
 - [`load_into` took a larger model that needed no gradients](load-into-takes-a-larger-model.md)
 - [A load of a few rows went out as work](load-of-few-rows.md)
@@ -289,6 +291,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An `editing` block inside another stopped the job](nested-editing-stops-the-job.md)
 - [A change of addresses made every head give way to an empty spare](new-address-fences-every-head.md)
 - [After a restore and a later restripe, a hub with an empty disk aborted at each start](new-disk-aborts-after-a-restripe.md)
+- [A new disk never recovered if checkpoints came faster than every half second](new-disk-chases-deleted-checkpoints.md)
 - [A new epoch of Lightning passed for a loader that begins again](new-epoch-passes-for-a-cycle.md)
 - [A change to `channels_last` after `join` was refused as an edit](new-layout-is-refused.md)
 - [A new leader limited a region that the old one counted in full](new-leader-limits-sound-region.md)
@@ -495,9 +498,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Some schedules didn't go back with the run](schedule-misses-a-rewind.md)
 - [`catch_up` ran a scheduler that stops counting to a rate of zero](scheduler-runs-away.md)
 - [A sealed delta hid an outage from its region's prediction](sealed-delta-hides-an-outage.md)
-- [The search lists sound samples of a zipped set as failed (partly open)](search-fails-a-sound-sample.md)
+- [The search lists sound samples of a zipped set as failed (open)](search-fails-a-sound-sample.md)
 - [A mixture never ended if a set lost its weight during the search for a bad sample](search-hangs-at-weight-zero.md)
-- [The search for a bad sample never ended in a loop over two zipped sets](search-never-ends-in-zipped-sets.md)
+- [The search for a bad sample may never end in a loop over two zipped sets (open)](search-never-ends-in-zipped-sets.md)
 - [The search for a bad sample hung in a loop with two sets](search-waits-in-another-set.md)
 - [`join` dropped a second DeepSpeed optimizer](second-deepspeed-optimizer-is-dropped.md)
 - [A second `leave` confirmed work that was in no version](second-leave-succeeds.md)
@@ -507,6 +510,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A batch that was skipped twice counted as trained](second-skip-counts-as-trained.md)
 - [The second update of a warm-up was now and then limited](second-update-of-a-warm-up-is-limited.md)
 - [On thin links, the second version took many times as long as any other](second-version-is-taken-for-an-outage.md)
+- [Two expected failures didn't fail under Clang](seeds-depended-on-the-compiler.md)
 - [After FSDP2's usual load, a site sent only zeros](sharded-assign-loses-work.md)
 - [Under FSDP2, different experts with one name were taken for copies](sharded-experts-are-taken-for-copies.md)
 - [A loss that was a DTensor ended the step](sharded-loss.md)
@@ -529,6 +533,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A running site took another site's credential, and ended at its next dial](site-takes-anothers-credential.md)
 - [Sites accepted a revoked hub, and a cut-off hub admits a revoked site (open)](sites-accept-a-revoked-hub.md)
 - [After a short cut, a useless sketch kept a hub from catching up](sketch-blocks-a-rejoin.md)
+- [The simulator failed a sound sketch](sketch-check-knew-only-momentum.md)
 - [A sketch's frame could be coded by the rule of the version before](sketch-frame-by-the-wrong-rule.md)
 - [A site that joined on a sketch got integers that no site had](sketch-rounds-buffers.md)
 - [A sketch of a small model took most of the link of a hub that could catch up](sketch-slows-catching-up.md)

@@ -6,6 +6,6 @@
 
 **Cause.** The next trial had only places of the set with no weight, so no batch drew them. The other set's suspects waited behind that trial.
 
-**Fix.** A loop that waits already [gets past the trials](search-never-ends-in-zipped-sets.md) of sets that it doesn't ask for. A set with no weight now counts as one of those.
+**Fix.** A loop that waits already drops the trials of sets that it doesn't ask for. A set with no weight now counts as one of those.
 
 **Test.** `test_the_search_ends_though_the_bad_samples_set_loses_its_weight`. The fix costs nothing.

@@ -1,13 +1,10 @@
-# The search for a bad sample never ended in a loop over two zipped sets
+# The search for a bad sample may never end in a loop over two zipped sets (open)
 
-**Found by** an independent test of [an earlier fix](search-waits-in-another-set.md), which had caused it. No release had it.
+**Found by** an independent test of [an earlier fix](search-waits-in-another-set.md), before which such loops waited for ever.
 
-**How it showed.** Each step took a batch of each of two sets, and one sample near their end gave NaN. In one run of three, the site trained that batch and was refused, again and again.
+**How it shows.** Each step takes a batch of each of two sets, and one sample near their end gives NaN. In one run of three, the site trains that batch and is refused, again and again.
 
-**Cause.** A loop that waited for one set's suspects made the other set's ordinary samples again. It waited for both by turns, so each set wiped out the other's search.
-
-**Fix.** The search stays. A loop that waits gets one batch of that set's suspects, which count as the trial's companions. Each spoiled trial is then halved as usual.
-A sample's first companions may never pass in such a loop, so it is given up once it has failed twice as the last of its group, whatever came between.
+**Cause.** A loop that waits for one set's suspects makes the other set's ordinary samples again. It waits for both by turns, so each set wipes out the other's search.
 
 | Option | Outcome |
 |---|---|
@@ -15,11 +12,12 @@ A sample's first companions may never pass in such a loop, so it is given up onc
 | Hold the other set's suspects back | Not built. The loop makes no step without a batch of each set |
 | End the waiting set's iteration | Not built. It would [end a zipped loop before its pass](zipped-loop-ends-before-the-pass.md) |
 | Fill the step with a recorded repeat | Not built. That may be the bad sample, and a loop that never reads the trial's set would get repeats for ever |
-| **Give a batch of suspects as companions** | Chosen |
+| Keep the search, and give the waiting loop a batch of that set's suspects as the trial's companions | Built in cfbfd0f1, and undone |
 
-**What went wrong.** The loop may never read the trial's set again, so a trial must be given up at some time. The first form did so as soon as an update was spoiled without it.
-But a trial often begins just after the loop has taken that set's batch, and 25 of 160 drawn loops never ended. It now takes two such updates, and all 160 ended.
+**Why that was undone.** It ended all of 160 drawn loops over two sets of one size, after a first form had left 25 turning. But we had drawn no other shape, and two independent tests broke it within minutes.
+If the bad sample is all that one set has left, it rides along with every trial of the other, and its own trial never comes. Beside an endless set, 12 of 12 loops never ended, and failed 7 to 20 sound samples. That loop is far more common than the one that was mended.
 
-**Test.** `test_the_search_ends_though_no_step_lacks_either_of_two_sets`. Two of its six seeds failed before the fix.
+**Left to try.** Give the next trial to the set that has the fewest suspects, so that a lone rider is tried first. Draw sets of unequal and endless sizes before trusting it.
 
-**Cost.** None in a loop with one set or a mixture.
+**Tests.** It shares the expected failure of [the sound samples that fail](search-fails-a-sound-sample.md), which has the same cause. The endless turning itself depends on timing: two of six drawn loops showed it.
+`test_a_bad_sample_fails_none_of_an_endless_set_that_is_zipped_with_it` guards against the fix that was undone.

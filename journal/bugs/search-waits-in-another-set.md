@@ -6,8 +6,8 @@
 
 **Cause.** The spoiled update had samples of both sets. The next trial was of the second set, which the loop didn't read while it waited for the first set's suspects.
 
-**Fix.** A loop that waits for a set's suspects gets a batch of them, as companions of the other set's trial. The first fix made the other set's suspects ordinary samples again, which [could go on for ever](search-never-ends-in-zipped-sets.md).
+**Fix.** A loop that waits for a set's suspects makes the other sets' suspects ordinary samples again. If one of those is the bad one, it spoils another update, and its search begins then.
 
 **Test.** `test_the_search_for_a_bad_sample_ends_in_a_loop_with_a_second_set`.
 
-**Cost.** A bad companion spoils a sound trial, which makes the search longer.
+**Cost.** A search in the other set may begin again.

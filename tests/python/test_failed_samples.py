@@ -132,35 +132,40 @@ def test_the_search_ends_though_the_bad_samples_set_loses_its_weight(plain_run, 
     assert batches.passes_done == [0, 1]
 
 
-def train_in_step(run, size, bad, name=""):
+def train_in_step(run, size, bad, passes=1, name=""):
     """Each step has a batch of each of two sets, while those last. Returns what has failed."""
     tally, names = Tally(run, 2 * size), [f"web{name}", f"code{name}"]
-    both, steps = [tally.site.batches(Data(each, size), 4) for each in names], 0
-    while any(each.remain() for each in both):
-        for web, code in zip_longest(*both, fillvalue=[]):
-            rows = [*web, *(size + each for each in code)]
+    web = tally.site.batches(Data(names[0], size), 4)
+    code = tally.site.batches(Data(names[1], size, passes=passes), 4)
+    steps = 0
+    while web.remain() or (passes and code.remain()):
+        for first, second in zip_longest(web, code) if passes else zip(web, code, strict=False):
+            rows = [*(first or []), *(size + each for each in second or [])]
             tally.site.before_update()
             tally.counts[rows] += np.nan if bad & {*rows} else 1
             tally.site.step(len(rows))
-            assert (steps := steps + 1) < 50 * size
+            assert (steps := steps + 1) < 40 * size
     tally.site.close()
-    return {at * size + x for at in (0, 1) for x in failed_in(run, f"--set={names[at]}")}
+    states = objects("data", run.folder)
+    return {
+        names.index(state["name"]) * size + index
+        for state in states
+        if state["name"] in names
+        for each in state["failed_samples"]
+        for index in each["indices"]
+    }
 
 
-@pytest.mark.parametrize("seed", range(6))
-def test_the_search_ends_though_no_step_lacks_either_of_two_sets(plain_run, seed):
-    dice = random.Random(seed)
-    size = dice.choice([8, 12, 24])
-    bad = {*dice.sample(range(2 * size), 1 + seed % 2)}
-    failed = train_in_step(plain_run, size, bad)
-    assert bad <= failed
-    assert {*np.flatnonzero(plain_run.exported()["counts"] == 0)} == failed
+@pytest.mark.parametrize("seed", range(3))
+def test_a_bad_sample_fails_none_of_an_endless_set_that_is_zipped_with_it(plain_run, seed):
+    bad = {random.Random(seed).randrange(24)}
+    assert train_in_step(plain_run, 24, bad, passes=None) == bad
 
 
-def test_a_sound_sample_does_not_fail_for_being_in_every_step_with_a_bad_one(plain_run):
-    failed = [train_in_step(plain_run, 1, {bad}, name=bad) for bad in (0, 1)]
+def test_the_search_ends_and_fails_only_the_bad_one_of_two_zipped_samples(plain_run):
     with known_bug("the loop never trains one without the other"):
-        assert failed == [{0}, {1}]
+        for bad in (0, 1):
+            assert train_in_step(plain_run, 1, {bad}, name=bad) == {bad}
 
 
 def test_rows_that_are_always_skipped_make_their_file_fail(plain_run):

@@ -298,17 +298,8 @@ void Stock::OnEnding(const std::vector<std::uint64_t>& keys,
     Set& set = sets_.at(key);
     set.PutFirst(std::exchange(set.waiting, {}));
   }
+  suspects_.MakeWayFor(weighted);
   TrySuspects();
-  data::Places untrained = step_.places;
-  std::uint64_t batch_size = 1;
-  for (const auto& [id, batch] : batches_) data::Add(batch.places, untrained);
-  for (const auto& [key, set] : sets_) data::Add({{key, set.unused}}, untrained);
-  for (const std::uint64_t key : weighted) {
-    if (unused(key) > 0 || first_clean_update_ == UINT64_MAX) return;
-    batch_size = std::max(batch_size, sets_.at(key).batch);
-  }
-  for (const auto& [key, places] : suspects_.MakeWayFor(weighted, untrained, batch_size))
-    sets_.at(key).PutFirst(places);
 }
 
 google::protobuf::RepeatedPtrField<proto::Trained> Stock::OnSeal(std::uint64_t update) {

@@ -1,7 +1,6 @@
 #include "client/site/suspects.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "data/order.h"
@@ -36,17 +35,14 @@ Suspects::Group Suspects::OnSpoiled(const data::Places& places) {
   if (!tried.empty()) {
     trial_.clear();
     groups_.pop_front();
-    // Among others it must fail twice, and its first companions must pass in between. They may
-    // never pass in a loop that can't train one set without another.
-    const auto& [key, place] = *tried.begin();
-    const bool was_accused = accused_.contains(key) && !accused_[key].Within(place).empty();
-    if (!made_way_) accused_.clear();
-    if (trial_is_last_ && (others.empty() || was_accused)) {
+    // Among others it must fail twice, and its first companions must pass in between.
+    if (trial_is_last_ && (others.empty() || tried == accused_)) {
       culprit = std::move(tried);
+      accused_.clear();
       halves_ = false;
     } else {
       halves_ = !trial_is_last_;
-      if (trial_is_last_) accused_[key].Add(place);
+      accused_ = trial_is_last_ ? tried : Group();
       groups_.push_front(std::move(tried));
       if (trial_is_last_) groups_.push_front(std::exchange(others, {}));
       if (groups_.size() > kMostGroups) groups_.pop_back();
@@ -55,8 +51,6 @@ Suspects::Group Suspects::OnSpoiled(const data::Places& places) {
     halves_ = false;
     trial_.clear();
     groups_.pop_front();
-  } else if (made_way_ && std::exchange(trial_was_missed_, true)) {
-    trial_.clear();  // The loop may never read the trial's set again.
   }
   if (!others.empty() && groups_.size() < kMostGroups) groups_.push_back(std::move(others));
   return culprit;
@@ -67,30 +61,22 @@ void Suspects::Forget(std::uint64_t key) {
   trial_.erase(key);
 }
 
-Suspects::Group Suspects::MakeWayFor(const std::vector<std::uint64_t>& keys,
-                                     const data::Places& untrained, std::uint64_t batch) {
-  const Group blocked = Within(trial_, untrained);
-  const auto is_own = [&keys](const auto& each) {
-    return std::ranges::count(keys, each.first) > 0;
+void Suspects::MakeWayFor(const std::vector<std::uint64_t>& keys) {
+  const auto is_other = [&keys](const auto& each) {
+    return std::ranges::count(keys, each.first) == 0;
   };
-  if (blocked.empty() || std::ranges::any_of(blocked, is_own)) return {};
-  for (Group& group : groups_ | std::views::reverse) {
-    const auto own = std::ranges::find_if(group, is_own);
-    if (own == group.end()) continue;
-    Group companions{{own->first, own->second.TakeLowest(batch)}};
-    if (own->second.empty()) group.erase(own);
-    made_way_ = true;
-    return companions;
-  }
-  return {};
+  const auto has_only_others = [&](const Group& group) {
+    return std::ranges::all_of(group, is_other);
+  };
+  if (std::ranges::all_of(groups_, has_only_others)) return;
+  for (Group& group : groups_) std::erase_if(group, is_other);
+  std::erase_if(trial_, is_other);
 }
 
 Suspects::Group Suspects::NextTrial(const data::Places& in_hand, std::uint64_t batch) {
   if (!Within(trial_, in_hand).empty()) return {};
   trial_.clear();
-  trial_was_missed_ = false;
   for (; !groups_.empty() && groups_.front().empty(); groups_.pop_front()) halves_ = false;
-  made_way_ &= !groups_.empty();
   if (groups_.empty()) return {};
   Group& group = groups_.front();
   std::uint64_t count = 0;

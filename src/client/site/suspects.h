@@ -20,10 +20,9 @@ class Suspects {
   Group OnSpoiled(const data::Places& places);
   void OnApplied() { site_is_sound_ = true; }
   void Forget(std::uint64_t key);
-  // The loop waits for these sets. If the trial has `untrained` places of another, the loop can't
-  // get to those, so this gives up to a batch of the sets' own suspects, as the trial's companions.
-  Group MakeWayFor(const std::vector<std::uint64_t>& keys, const data::Places& untrained,
-                   std::uint64_t batch);
+  // The loop waits for these sets, and so may train no trial of another. If any of their places
+  // await a trial, the others' become ordinary ones again.
+  void MakeWayFor(const std::vector<std::uint64_t>& keys);
 
   // The places to try next, unless the last ones are still among those `in_hand`. They fill whole
   // batches for as long as they can.
@@ -38,12 +37,10 @@ class Suspects {
  private:
   std::deque<Group> groups_;  // One for each update. The trial is a part of the first.
   Group trial_;
-  bool trial_is_last_ = false;     // It was all that its group had left.
-  bool trial_was_missed_ = false;  // An update was spoiled without it.
-  bool halves_ = false;            // The first group is what is left of a trial that has failed.
-  Group accused_;                  // Each has failed as the last of its group.
-  bool made_way_ = false;          // So a trial's companions may be suspects too.
-  bool site_is_sound_ = false;     // Work was applied since the last spoiled update.
+  bool trial_is_last_ = false;  // It was all that its group had left.
+  bool halves_ = false;         // The first group is what is left of a trial that has failed.
+  Group accused_;               // It has failed as the last of its group.
+  bool site_is_sound_ = false;  // Work was applied since the last spoiled update.
 };
 
 }  // namespace headwater
