@@ -15,6 +15,9 @@ The second form let a wait merge under a batch that it had taken back, which `te
 A later independent test found that it missed a loop with two optimizers, of which one had sat the last step out. That step was still open, so the site took nothing back, and the export lacked 20 of 800 samples.
 The site now takes back all but the open step's batches. A new iteration of the same batches spares those too, where it had trained them again: `test_a_break_loses_nothing_while_an_optimizer_sits_out`.
 
+Another found that a break with a set's very last batch in hand lost it, if the loader had workers. They had met the sampler's end, so the iteration passed for finished.
+The site now sees whether the loader itself has ended: `test_a_sets_last_batch_goes_with_the_next_step_only_if_its_loop_ended`.
+
 **The case that looks the same.** `a = next(iter(A)); b = next(iter(B)); step()` may train both, or only look at one. Three rules were weighed:
 
 | Rule | Why not |
@@ -23,7 +26,7 @@ The site now takes back all but the open step's batches. A new iteration of the 
 | Raise at the second time | It stops loops that work today, such as one that draws its replay so |
 | Doubt the first in a row | Chosen. Such a loop repeats one batch. A loop that only looks loses a batch from its second look on, unless it trains that set in between |
 
-**What is left.** That second look, and a look that comes between a batch and its step. A loop that keeps its iterator, as a `StatefulDataLoader`, persistent workers or a variable do. Batches with `per_step`. And a break at a set's very last batch from a loader with workers.
+**What is left.** That second look, and a look that comes between a batch and its step. A loop that keeps its iterator, as a `StatefulDataLoader`, persistent workers or a variable do. Batches with `per_step`.
 
 **Tests.** `test_breaks_and_looks_lose_nothing_if_the_next_step_is_on_another_set` draws its loops. The tests after it have the regressions, and `test_ranks_stay_together_though_only_one_keeps_a_loaders_iterator`.
 `test_looks_in_a_row_at_another_set_train_nothing` is expected to fail.

@@ -8,4 +8,6 @@
 
 **Fix.** While another stream of the same files has open ones, the old sampler is closed with that stream.
 
+An independent test of that fix had up to 12 of 20 files repeated, with a record. Closing a sampler also gave back files that had ended, but were in no update yet. It now leaves those alone: `test_closing_a_stream_gives_back_no_file_that_has_ended`.
+
 **Test.** `test_streams_may_be_closed_after_later_ones_have_taken_their_files`. The fix costs nothing.

@@ -1,6 +1,7 @@
 """Sees when a DataLoader gives a batch to the loop. It doesn't import torch."""
 
 import sys
+import threading
 import traceback
 import weakref
 from collections import deque
@@ -125,6 +126,9 @@ class Delivery:
         self.iterations: dict[Supply, int] = {}  # Those that it has begun.
         self._expected: dict[int, list[tuple[Supply, Taken]]] = {}  # By task.
         self._may_resume = True
+        self.has_ended: Callable[[], bool] = lambda: True  # Once its sampler has.
+        if loader._num_workers > 0:
+            self.has_ended = _watch_for_end(loader)
         # For the last batches, the newest first: the id of the supply of each of their parts.
         self.latest: deque[list[int]] = deque(maxlen=MOST_PREFETCHERS)
 
@@ -144,10 +148,30 @@ class Delivery:
                 supply.on_failed_read(taken)
             raise
         self._may_resume = self._may_resume and is_resuming()
-        self.latest.appendleft([] if self._may_resume else [id(supply) for supply, _ in due])
+        parts = [] if self._may_resume else [id(supply) for supply, _ in due]
+        # A sampler that took several at once may be giving them out one by one.
+        is_rest = not due and self.latest and len(self.latest[0]) > 1
+        self.latest.appendleft(self.latest[0] if is_rest else parts)
         for supply, taken in due:
             (supply.return_ahead if self._may_resume else supply.receive)(taken)
         return rows
+
+
+def _watch_for_end(loader: Any) -> Callable[[], bool]:
+    """Workers meet the sampler's end long before the loop meets the loader's."""
+    vars(loader).pop("_next_data", None)
+    method: Callable[[], Any] = weakref.WeakMethod(loader._next_data)
+    end = threading.Event()
+
+    def next_data() -> object:
+        try:
+            return method()()
+        except StopIteration:
+            end.set()
+            raise
+
+    loader._next_data = next_data
+    return end.is_set
 
 
 def _callers() -> list[tuple[str, FrameType]]:

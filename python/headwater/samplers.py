@@ -67,6 +67,7 @@ class Sampler:
         number = begun[self._supply]
         reader = loader or Reader()  # A loader may outlive its sampler's iteration.
         self._supply.has_reader = weakref.ref(reader)
+        self._supply.has_ended = loader.has_ended if loader else lambda: True
         while number == self._supply.iteration:
             self._supply.end_left_iterations()
             yield

@@ -114,6 +114,7 @@ class Supply:
         self._unreached: list[Taken] = []  # Those at the last step.
         self.iteration = 0  # The number of the only one that may take batches.
         self.has_reader: Callable[[], object] = lambda: True  # The loop still has that iteration.
+        self.has_ended: Callable[[], bool] = lambda: True  # For the loop too, if it has run out.
         self._has_stepped = self.has_run_out = False  # In that iteration.
         # How many batches the loop had left after a skip, which it may yet call give_back for.
         self._left_by_skip: int | None = None
@@ -377,7 +378,7 @@ class Supply:
 
     def _is_delivered(self) -> bool:
         """Whether the loop has got the whole iteration."""
-        return self.has_run_out and not self._ahead
+        return self.has_run_out and not self._ahead and self.has_ended()
 
     def _return_undelivered(self) -> None:
         self.return_ahead()

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <random>
 
+#include "client/site/long_batches.h"
 #include "data/leased_run.h"
 #include "main/known_bug.h"
 #include "region/head/rounds.h"
@@ -272,6 +273,19 @@ TEST(Stalls, KnownBugASiteWaitsWhenItsHubReturnsWithoutALease) {
   run.RunFor(20);
   KnownBug([&] { EXPECT_EQ(site.waited_s, 0); });
   EXPECT_LT(site.waited_s, 6);
+}
+
+TEST(Stalls, KnownBugAFileThatHasEndedOutlastsAStepOnAnotherSet) {
+  LongBatches files;
+  data::Trained work;
+  files.Begin(1, 1, {{7, {{0, 1}}}});
+  ASSERT_TRUE(files.End(1));
+  files.OnStep(/*has_tokens=*/true, work);
+  files.OnEnding();
+  ASSERT_TRUE(files.has(1));
+  files.OnStep(/*has_tokens=*/true, work);
+  files.OnEnding();
+  KnownBug([&] { EXPECT_TRUE(files.has(1)); });
 }
 
 TEST(Stalls, KnownBugNoSiteWaitsForACutToHealAtTheEndOfTheLastPass) {

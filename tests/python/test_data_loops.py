@@ -10,7 +10,7 @@ import pytest
 from command import objects
 from headwater import Data, HeadwaterError
 from known_bug import known_bug
-from local_run import PATIENCE_S
+from local_run import PATIENCE_S, LocalRun
 from random_loop import FILE_ROWS, ROWS, check_ledger, rows_of, run_loop
 from tally import Tally, after_each_wait
 
@@ -290,3 +290,15 @@ def test_zipped_sets_do_not_end_while_another_site_holds_the_last_samples(plain_
     replay, batches = tally.site.batches(Data("replay", 1000), 4), tally.site.batches(data, 4)
     tally.train(batch for _, batch in zip(replay, batches, strict=False))
     assert sorted(tally.trained) == [*range(8)]
+
+
+def test_closing_a_stream_gives_back_no_file_that_has_ended(tmp_path):
+    hub = LocalRun.PREDICTABLE.replace(LocalRun.QUICK, "beat = 2")
+    with LocalRun(tmp_path / "run", hub, regions=["north"]) as run:
+        tally, files = Tally(run, 24), [range(first, first + 4) for first in range(0, 24, 4)]
+        for _ in files:
+            stream = tally.site.stream(Data("files", 6), files.__getitem__, 2)
+            tally.train(islice(stream, 2))
+            stream.close()
+        tally.train(tally.site.stream(Data("files", 6), files.__getitem__, 2))
+    assert sorted(tally.trained) == [*range(24)]

@@ -229,7 +229,9 @@ void Mixture::GiveBack(Stock& stock, std::uint64_t batch) {
 
 void Mixture::Close(Stock& stock) {
   if (std::exchange(closed_, true)) return;
-  for (const auto& [batch, added] : std::exchange(taken_, {})) stock.GiveBack(batch);
+  for (const auto& [batch, added] : std::exchange(taken_, {})) {
+    if (stock.has_batch(batch)) stock.GiveBack(batch);  // A long batch that has ended stays so.
+  }
   for (const Part& part : parts_) stock.Close(part.key);
 }
 

@@ -2,6 +2,7 @@
 
 import random
 import sys
+from collections import Counter
 from contextlib import nullcontext, suppress
 from itertools import islice
 from pathlib import Path
@@ -263,6 +264,44 @@ def test_accelerate_holds_back_only_the_sets_that_its_next_batch_has(run, seed, 
     climber.site.leave()
     assert len({*trained}) == len(trained)
     assert in_ledger(run) == sorted(x % 1000 for x in trained)
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_a_sampler_that_zips_two_sets_has_each_batch_once_after_a_break(run, is_prepared):
+    class Turns:
+        def __iter__(self):
+            for first, second in zip(*sets, strict=True):
+                yield from (first, [100 + x for x in second])
+
+    climber, trained = Climber(run), []
+    sets = [climber.site.batches(Data(name, 100), 2, per_step=1) for name in "ab"]
+    loader = DataLoader(range(200), batch_sampler=Turns())
+    loader = Accelerator(cpu=True).prepare(loader) if is_prepared else loader
+    for steps in 3, 1, 4:
+        for batch in islice(loader, steps):
+            trained += batch.tolist()
+            climber.climb(1)
+    climber.site.leave()
+    if is_prepared:
+        assert Counter(in_ledger(run)) <= Counter(x % 100 for x in {*trained})
+    with known_bug("a sampler that joins the two batches takes them at the same time"):
+        assert in_ledger(run) == sorted(x % 100 for x in trained)
+
+
+@pytest.mark.parametrize("workers", [0, 2])
+@pytest.mark.parametrize("breaks", [False, True])
+def test_a_sets_last_batch_goes_with_the_next_step_only_if_its_loop_ended(run, workers, breaks):
+    climber, trained = Climber(run), []
+    batches, later = (climber.site.batches(Data(name, 12), 4) for name in "ab")
+    for number, batch in enumerate(DataLoader(ROWS, batch_sampler=batches, num_workers=workers)):
+        if breaks and number == 2:
+            break
+        trained += batch.tolist()
+        climber.climb(number < 2)
+    next(iter(later))
+    climber.climb(1)
+    climber.site.leave()
+    assert objects("data", run.folder, "--set=a")[0]["open_passes"][0]["done"] == len(trained)
 
 
 def test_a_batch_that_accelerate_held_stays_untrained_in_an_epoch_of_another_set(run):
