@@ -17,7 +17,7 @@ The site now watches a pair for as long as its decay explains its distance, and 
 **Sound stages were stopped.** An independent test built two stages from one seed, with blocks that begin as the identity. Such blocks get all but the same gradients, so the site raised in step 2.
 Asking for exact equality again freed blocks with a zero layer, but not those with a LayerScale of 1e-5. One seed makes many pairs, and a tie mostly one. So the site now raises only if one pair alone moves alike, and otherwise warns.
 
-**What is left.** Two ties at once get only that warning, and a stage with one such block of a single matrix is still stopped. A pair that noise has parted by over 1% of its first steps is still missed: `test_an_undeclared_tie_is_noticed_though_much_noise_has_parted_it` is expected to fail.
+**What is left.** Two ties at once get only that warning. So did one tie beside ordinary blocks of one seed, in an independent test. Raising for a pair that is exactly equal would stop the blocks with a LayerScale again. And a stage with one such block of a single matrix is still stopped. A pair that noise has parted by over 1% of its first steps is still missed: `test_an_undeclared_tie_is_noticed_though_much_noise_has_parted_it` is expected to fail.
 Equal gradients would show the tie, but a stack may keep none that we could read between steps.
 
 **Tests.** `test_ranges_of_padded_tied_and_fused_tensors_give_the_whole_model` and `undeclared.py`.

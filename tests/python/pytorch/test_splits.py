@@ -167,3 +167,9 @@ def test_an_undeclared_split_is_refused_or_gives_the_model_of_the_job_alone(unde
 def test_an_undeclared_tie_is_noticed_though_much_noise_has_parted_it(undeclared):
     with known_bug("its steps are then alike only as two stages' with one seed may be"):
         assert "much noise: True" in undeclared
+
+
+def test_an_undeclared_tie_is_stopped_though_the_stages_have_one_seed(undeclared):
+    assert "one seed:" in undeclared
+    with known_bug("blocks that begin as the identity move alike too"):
+        assert "one seed: True" in undeclared

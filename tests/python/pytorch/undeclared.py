@@ -58,12 +58,13 @@ def equal_matrices_train_apart_unless_they_are_tied(is_tied, seed):
         dist.barrier()
 
 
-def is_parted_tie_noticed(noise):
+def is_parted_tie_noticed(noise, has_block=False):
     """The edit stands for merges, which decay the pair and part it before its first gradient."""
     torch.manual_seed(0)
     layer, noises = nn.Linear(16, 16, bias=False), noise * torch.randn(2, 16, 16)
-    stage = nn.ModuleDict({f"stage{dist.get_rank()}": layer})
-    optimizer = torch.optim.SGD([layer.weight], 0.01)
+    block = nn.Linear(16, 16, bias=False)
+    stage = nn.ModuleDict({f"stage{dist.get_rank()}": nn.Sequential(layer, *[block] * has_block)})
+    optimizer = torch.optim.SGD(stage.parameters(), 0.01)
     with ExitStack() as stack:
         site = headwater.join([stage], optimizer, name="parted", **Hub(stack).options)
         stack.callback(dist.barrier)
@@ -73,6 +74,7 @@ def is_parted_tie_noticed(noise):
         try:
             for _ in range(8):
                 layer.weight.grad = torch.randn(16, 16)
+                block.weight.grad = layer.weight.grad * (1 + dist.get_rank() / 5)
                 optimizer.step()
         except headwater.HeadwaterError as error:
             return "is a copy" in str(error)
@@ -106,5 +108,6 @@ if __name__ == "__main__":
         blocks_that_begin_as_the_identity_are_no_tie(difference)
     assert is_parted_tie_noticed(1e-4)
     print("much noise:", is_parted_tie_noticed(0.1))
+    print("one seed:", is_parted_tie_noticed(0, has_block=True))
     print("passed")
     dist.destroy_process_group()
