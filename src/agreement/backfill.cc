@@ -41,6 +41,7 @@ void Backfill::OnEntries(RegionId from, const Message::Entries& entries, Instant
   if (entries.stored_from() == 0) return;
   Source& source = sources_.try_emplace(from, Source{.window = kLeastWindow}).first->second;
   if (entries.stored().empty()) return;
+  source.answered_at = now;
   if (const auto request = source.requests.extract(entries.stored_from()))
     source.Pace(request.mapped(), now);
   const auto draft = drafts_.find(acceptor_.ledger().ChapterOf(entries.stored_from()));
@@ -94,7 +95,7 @@ void Backfill::Advance(bool leaderless, Instant now) {
 void Backfill::Probe(Instant now) {
   std::erase_if(sources_, [&](const auto& source) {
     return std::ranges::any_of(source.second.requests, [&](const auto& request) {
-      return now > request.second.sent_at + kPatience;
+      return now > std::max(request.second.sent_at, source.second.answered_at) + kPatience;
     });
   });
   if (now < probe_at_) return;

@@ -38,6 +38,7 @@ class Backfill {
     std::map<std::uint64_t, Request> requests;  // By their first index.
     std::uint64_t window = 0;                   // The entries that may be on their way.
     Duration quickest = Duration::max();
+    Instant answered_at{};  // Its other answers may wait behind that one.
 
     [[nodiscard]] std::uint64_t room() const;
     void Pace(const Request& answered, Instant now);

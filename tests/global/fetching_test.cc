@@ -34,10 +34,14 @@ TEST(Fetching, OlderEntriesAreAskedForOnceThoughEachAnswerTakesSeconds) {
   ScriptedCluster cluster(5, 5);
   SkipChapters(cluster);
   std::map<std::uint64_t, int> asked;
+  Instant link_free_at;  // Answers come one after another.
   cluster.loses = [&](RegionId /*from*/, RegionId /*to*/, const Message& message) {
     if (message.fetch().stored() && message.fetch().count() > 0)
       ++asked[message.fetch().first_index()];
-    cluster.delay = message.entries().stored().empty() ? 100ms : 5s;
+    cluster.delay = 100ms;
+    if (message.entries().stored().empty()) return false;
+    link_free_at = std::max(link_free_at, cluster.now()) + 10s;
+    cluster.delay = link_free_at - cluster.now();
     return false;
   };
   cluster.Run(30);
