@@ -21,7 +21,9 @@ An independent test of that fix had sound copies refused, whose rows held their 
 An object of the package `datasets` now counts only by the path that it wraps. A table's shards have no names, and count as listed.
 
 **What is left.** A renamed copy with the first site's list and seed is refused, though 0.3.0 took it: `test_a_renamed_copy_that_is_listed_and_shuffled_alike_may_train` is expected to fail. Numbering by the list would let it in, but that was the first fix, which lost rows.
-Sites aren't told apart if their orders differ only outside the eight files, or if one name stands for other files at each site. A set that 0.3.0 began has no likeness, and so no check.
+A named stream from `to_iterable_dataset` is never refused, since its shards have no names. An independent test shuffled the table with a seed for each site, and lost 163 of 640 rows.
+Going by the rows alone would refuse the tables with a site's own paths again. `test_a_named_table_whose_rows_are_in_another_order_is_refused` is expected to fail.
+Sites aren't told apart either if their orders differ only outside the eight files, or if one name stands for other files at each site. A set that 0.3.0 began has no likeness, and so no check.
 
 **Tests.** `shuffled_streams.py`, whose sites now differ in their folders and widths. It also undoes nested shuffles of joined streams. `named_streams.py` tries 80 pairs of copies.
 

@@ -47,6 +47,13 @@ stream = stream_of(range(32)).map(dict, batched=True, batch_size=1, drop_last_ba
 with headwater.join(torch.nn.Linear(2, 2)) as site, contextlib.ExitStack() as undo:
     assert not LeasedLoader(site, torch.utils.data.DataLoader(stream), None, undo).is_leased
 """
+SHUFFLES_TABLE = """
+table = datasets.Dataset.from_dict({"row": range(64)})
+with headwater.join(torch.nn.Linear(2, 2)) as site, contextlib.ExitStack() as undo:
+    for seed in range(2):
+        loader = torch.utils.data.DataLoader(table.shuffle(seed).to_iterable_dataset(32))
+        LeasedLoader(site, loader, headwater.Data("named", 32), undo)
+"""
 PLAIN_LOADER = """
 import contextlib, headwater, torch
 from headwater.pytorch.loaders import LeasedLoader
@@ -82,6 +89,14 @@ def test_a_renamed_copy_that_is_listed_and_shuffled_alike_may_train(run):
     assert "Traceback" not in told or "numbers it in another way" in told, told
     with known_bug("the run's numbers follow the first site's names, which no other site knows"):
         assert "Traceback" not in told
+
+
+def test_a_named_table_whose_rows_are_in_another_order_is_refused(run):
+    program = SMALL_FILES + SHUFFLES_TABLE
+    told = start_with_datasets(run, program).communicate(timeout=2 * PATIENCE_S)[1]
+    assert "Traceback" not in told or "numbers it in another way" in told, told
+    with known_bug("its shards have no names, and a sound copy's rows may differ too"):
+        assert "numbers it in another way" in told
 
 
 def test_a_stream_that_is_left_to_the_trainer_makes_no_set(run):
