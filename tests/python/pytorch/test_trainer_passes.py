@@ -43,10 +43,13 @@ def test_it_ends_with_its_own_passes_though_another_site_has_asked_for_more(plai
         for _ in islice(other.site.batches(Data("rows", 80, passes=None), 8), done // 8):
             other.climb(1)
     job = job_of(plain_run, 80, max_steps=2000)
-    job.each_step = lambda: time.sleep(0.02)
-    steps = len(job.train().rates)
+    heard = []  # At each step, the passes that the site knew to be done.
+    job.each_step = lambda: heard.extend(job.callback._leased._feed.supply.passes_done)
+    job.on_step_end = lambda *_, **__: time.sleep(0.02)
+    rows = job.train().model.rows
     assert objects("data", plain_run.folder)[0]["passes_done"] > 0
-    assert steps == 0 if done == 80 else 5 <= steps < 1900
+    assert not any(heard[:-1])
+    assert len({*rows[:40]}) == 80 - done
 
 
 def test_data_that_was_given_no_passes_goes_on(plain_run):
