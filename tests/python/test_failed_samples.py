@@ -133,7 +133,9 @@ def test_the_search_ends_though_the_bad_samples_set_loses_its_weight(plain_run, 
 
 
 def train_in_step(run, size, bad, passes=1, name=""):
-    """Each step has a batch of each of two sets, while those last. Returns what has failed."""
+    """Each step has a batch of each of two sets, while those last.
+
+    Returns what has failed, or None if the loop doesn't end."""
     tally, names = Tally(run, 2 * size), [f"web{name}", f"code{name}"]
     web = tally.site.batches(Data(names[0], size), 4)
     code = tally.site.batches(Data(names[1], size, passes=passes), 4)
@@ -144,7 +146,9 @@ def train_in_step(run, size, bad, passes=1, name=""):
             tally.site.before_update()
             tally.counts[rows] += np.nan if bad & {*rows} else 1
             tally.site.step(len(rows))
-            assert (steps := steps + 1) < 40 * size
+            if (steps := steps + 1) == 40 * size:
+                tally.site.close()
+                return None
     tally.site.close()
     states = objects("data", run.folder)
     return {
@@ -163,9 +167,9 @@ def test_a_bad_sample_fails_none_of_an_endless_set_that_is_zipped_with_it(plain_
 
 
 def test_the_search_ends_and_fails_only_the_bad_one_of_two_zipped_samples(plain_run):
+    found = [train_in_step(plain_run, 1, {bad}, name=bad) for bad in (0, 1)]
     with known_bug("the loop never trains one without the other"):
-        for bad in (0, 1):
-            assert train_in_step(plain_run, 1, {bad}, name=bad) == {bad}
+        assert found == [{0}, {1}]
 
 
 def test_rows_that_are_always_skipped_make_their_file_fail(plain_run):
