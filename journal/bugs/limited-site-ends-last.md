@@ -1,4 +1,4 @@
-# A limited site's last steps counted in full (open for a rate that was never far over the run's peak)
+# A limited site's last steps counted in full (partly open)
 
 **Found by** the last checks of the release. [The fix for next phases](limit-outlasts-its-peers.md) had made it far more likely.
 
@@ -22,4 +22,11 @@ With the 40 more steps, four runs now end at 0.041 to 0.043.
 
 **What stays.** A rate that goes wrong late in a decay may never be 5 times the peak. It passes once its peers have left, since a next phase at that rate sends the same.
 
-**Tests.** `SizeLimit.AWrongRateStaysLimitedIfItsMemberEndsLast` and the two after it. The second is expected to fail.
+An independent test found two more cases, both older than the fix. No fix was tried for either.
+
+| Case | Loss, against 0.034 | Why |
+|---|---|---|
+| A site with 30 times the rate outlasts its only peer | 0.277 | That peer [may have been the wrong one](limit-outlasts-its-peers.md), so its limit leaves with it |
+| One of three has 15 or 20 times the rate | 0.13 to 0.21 | Likely, Adam swings at that rate, and its work is only 5 to 10 times the peers'. A member may have 10 times for good |
+
+**Tests.** `SizeLimit.AWrongRateStaysLimitedIfItsMemberEndsLast` and the four after it, of which three are expected to fail.

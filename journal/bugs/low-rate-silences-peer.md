@@ -23,6 +23,7 @@ The cost is that a burst in such a region passes up to 5 times the other regions
 
 **That fix's own bug,** which an independent test found. A tally has its sites' sizes before any limit. So a delta that held only a limited site's work vouched for the same wrong rate in another region, for good.
 A region now vouches only while the ledger has none of its sites as limited, even one that has left. `test_a_limited_site_of_another_region_vouches_for_nobody` shows it.
+The other regions' size also expired only with versions. A region that was cut off during a decay so kept the old size, and 211 updates of a wrong site counted. It now expires after 32 rounds.
 
 **What stays.** In a run of only two sites, or among only two regions, a sound member that joins its mistaken peer later is still limited, since it looks just like a mistaken one that joins a sound run:
 `SizeLimit.KnownBugASoundLateMemberIsNotLimitedByItsOnlyPeersLowRate` is expected to fail. [The manual](../../docs/concepts.md#what-work-weighs) states this.

@@ -20,7 +20,11 @@ Letting absent peers limit nobody would admit a rate of any size, at any time in
 **Cost.** Up to 7 bytes in a record, and a site's record is written again whenever its steps have grown by half. In a young run, a wrong rate in an outage has more room:
 2.5 times as much for 300 steps after the first 100, and 1.015 times after the first 10,000.
 
+An independent test showed that cost. With a constant rate, a crash at step 100 and an outage of 500 steps, a site with 100 times the rate passed in 3 of 3 runs, where it had been limited.
+Its long update became its past, so 96 updates counted in full. With the crash at step 400 it was limited. The fix stays, since that takes two faults at the start of a run, and the old bug took one.
+Giving the room only to a member whose size was rising needs another stored figure, and is untried.
+
 **What stays.** A schedule may jump during the outage, to over 5 times any rate before. If its steps agree, the first site back is limited until a peer is back too.
 That update is the same as one with a wrong rate, and the hub has no other. Peers that left in the last version before the crash also still count as pausing.
 
-**Tests.** `SizeLimit.AnOnlyMemberThatWarmsUpWhileItsJudgeIsDownIsNotLimited` and the three after it. The last of them is expected to fail.
+**Tests.** `SizeLimit.AnOnlyMemberThatWarmsUpWhileItsJudgeIsDownIsNotLimited` and the four after it. The last two are expected to fail.

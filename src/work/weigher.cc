@@ -15,6 +15,8 @@ constexpr double kLongestWaitS = 86'400;
 constexpr std::uint64_t kRoundsRemembered = 1000;
 // The first rounds after a failover may lack most members, whose earlier sizes stand in for them.
 constexpr std::uint64_t kRoundsRecalled = 16;
+// Time enough for a member to prove its past. A region that is cut off hears no newer size.
+constexpr std::uint64_t kRoundsVouched = 32;
 
 }  // namespace
 
@@ -37,6 +39,12 @@ void Weigher::StartOver() {
   Weigher fresh(stays_);
   for (const auto& [name, member] : members_) fresh.Recall(name, member.limit);
   *this = std::move(fresh);
+}
+
+void Weigher::HearOutsiders(const StepSize& size) {
+  if (size.if_noise == 0) return;
+  outsiders_ = size;
+  outsiders_until_ = round_ + kRoundsVouched;
 }
 
 SizeLimit Weigher::LimitOf(const std::string& member) const {
@@ -85,7 +93,7 @@ bool Weigher::Stays(const std::string& member, const Expected& expected) const {
 }
 
 Weigher::Testimony Weigher::Hear(const Expected& expected) const {
-  Testimony heard{.outsiders = outsiders_};
+  Testimony heard{.outsiders = round_ < outsiders_until_ ? outsiders_ : StepSize()};
   std::vector<StepSize> sizes;
   std::vector<StepSize> pasts;
   for (const auto& [name, member] : members_) {

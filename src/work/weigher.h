@@ -51,8 +51,8 @@ class Weigher {
   // Forgets all but the limits, as if it had recalled those.
   void StartOver();
   // The usual size of those who work now under other Weighers, or zeros. They settle which of two
-  // members is right, but only ever acquit.
-  void SetOutsiders(const StepSize& size) { outsiders_ = size; }
+  // members is right, but only ever acquit, and only for a few rounds.
+  void HearOutsiders(const StepSize& size);
   [[nodiscard]] SizeLimit LimitOf(const std::string& member) const;
 
   // Adds work to the open round.
@@ -113,6 +113,7 @@ class Weigher {
   Expected stays_;
   std::map<std::string, Member> members_;
   StepSize outsiders_;
+  std::uint64_t outsiders_until_ = 0;  // A round.
   // What one of each unit is worth. Units differ only until sites have learnt the run's.
   std::map<Unit, double> worth_;
   std::uint64_t round_ = 0;

@@ -285,6 +285,7 @@ class Members {
   // The limit of each, for so many steps of noise.
   std::vector<double> Round(double steps = 2) {
     now_ += FromSeconds(steps);
+    weigher_.HearOutsiders(outsiders_);
     std::vector<Contribution> work;
     for (std::size_t at = 0; at < rates.size(); ++at) {
       const double step = 1e-5 * rates[at] * (0.9 + 0x1p-32 * 0.2 * static_cast<double>(dice_()));
@@ -318,8 +319,7 @@ class Members {
 
   // They work at this rate, in pieces of so many steps.
   void SetOutsiders(double rate, double steps = 2) {
-    weigher_.SetOutsiders(
-        StepSize::Of(1e-5 * rate * (steps_agree ? steps : std::sqrt(steps)), steps));
+    outsiders_ = StepSize::Of(1e-5 * rate * (steps_agree ? steps : std::sqrt(steps)), steps);
   }
 
   void ReplaceWeigher() {
@@ -337,6 +337,7 @@ class Members {
  private:
   std::mt19937 dice_;
   Instant now_;
+  StepSize outsiders_;
   Weigher weigher_;
 };
 
@@ -356,6 +357,31 @@ TEST(SizeLimit, OutsidersSettleWhetherALateMemberOrItsOnlyPeerIsWrong) {
     all.SetOutsiders(100);
     EXPECT_THAT(all.Limited(10), ElementsAre(0, 10)) << outsiders;
   }
+}
+
+TEST(SizeLimit, OutsidersWhoAreNoLongerHeardFreeNobodyInADecay) {
+  Members all(2);
+  all.SetOutsiders(1);
+  all.rates = {1, 0};
+  all.Limited(40);
+  all.SetOutsiders(0);
+  for (int round = 0; round < 300; ++round) {
+    const double rate = std::lerp(1.0, 0.1, std::min(1.0, round / 200.0));
+    all.rates = {rate, 20 * rate};
+    ASSERT_LT(all.Round()[1], 1) << round;
+  }
+}
+
+TEST(SizeLimit, OutsidersWhoAreHeardSeldomClearAMemberForGood) {
+  Members all(2);
+  all.rates = {1, 0};
+  all.Limited(100);
+  all.rates[1] = 100;
+  all.Limited(10);
+  all.SetOutsiders(100);
+  all.Round();
+  all.SetOutsiders(0);
+  EXPECT_THAT(all.Limited(500), Each(0));
 }
 
 TEST(SizeLimit, OutsidersChangeNoLimitIfTheyHaveThePeersRateOrLess) {
@@ -492,6 +518,25 @@ TEST(SizeLimit, AWrongRateStaysLimitedIfItsMemberEndsLast) {
 // A next phase at that rate sends the same.
 TEST(SizeLimit, KnownBugSoDoesOneThatWasNeverFarAboveTheRunsLargestSize) {
   KnownBug([] { EXPECT_EQ(LimitedAfterItsPeers(30, 160, 0.1, false), 40); });
+}
+
+// Its only peer may have been the wrong one.
+TEST(SizeLimit, KnownBugSoDoesOneThatHadOnlyOnePeer) {
+  Members all(2);
+  all.only_pause = false;
+  all.rates = {1, 0};
+  all.Limited(100);
+  all.rates[1] = 30;
+  EXPECT_EQ(all.Limited(100)[1], 100);
+  all.rates[0] = 0;
+  KnownBug([&] { EXPECT_EQ(all.Limited(40)[1], 40); });
+}
+
+// Adam at 15 to 20 times the rate swings, and makes such work. So may a sound site's other data.
+TEST(SizeLimit, KnownBugWorkOfEightTimesThePeersSizeIsLimitedFromTheStart) {
+  Members all(3);
+  all.rates[0] = 8;
+  KnownBug([&] { EXPECT_GT(all.Limited(100)[0], 90); });
 }
 
 TEST(SizeLimit, TheLargeFirstStepsOfANextPhaseDoNotKeepItLimited) {
@@ -706,6 +751,11 @@ TEST(SizeLimit, AWarmUpThatGoesOnInAnOutageIsNotLimitedWheneverThePeersReturn) {
 TEST(SizeLimit, NoWarmUpExcusesARateThatJumpsInAnOutageLateInTheRun) {
   EXPECT_LT(LimitOfFirstBack(2000, 8), 0.2);
   EXPECT_LT(LimitOfFirstBack(20, 100), 0.02);
+}
+
+// The judge doesn't know that the first 40 steps had one rate, and so leaves room for a warm-up.
+TEST(SizeLimit, KnownBugNorOneEarlyInARunThatHasNoWarmUp) {
+  KnownBug([] { EXPECT_LT(LimitOfFirstBack(20, 30), 0.1); });
 }
 
 // A wrong rate looks the same.

@@ -94,13 +94,6 @@ void OpenDelta::Recall(const Books& books) {
   }
 }
 
-// A version may lack regions that still work.
-void OpenDelta::HearOtherRegions(const StepSize& size) {
-  if (size.if_noise > 0) others_worked_at_ = newest_;
-  if (size.if_noise > 0 || IsStale(others_worked_at_, newest_, max_staleness_))
-    weigher_.SetOutsiders(size);
-}
-
 void OpenDelta::Grant(std::uint64_t incarnation) {
   incarnation_ = incarnation;
   for (const auto& [site, piece] : std::exchange(unvetted_, {}))

@@ -49,7 +49,7 @@ class OpenDelta {
   // The run's, as far as the hub knows.
   void SetNewest(std::uint64_t version) { newest_ = version; }
   // As in ForeignWork, for each version.
-  void HearOtherRegions(const StepSize& size);
+  void HearOtherRegions(const StepSize& size) { weigher_.HearOutsiders(size); }
   void SetWeights(double size) { weights_ = size; }
   void SetMissedOutage(const MissedOutage& outage) { missed_ = outage; }
   void SetQuarantine(Quarantine reason) { quarantine_ = std::move(reason); }
@@ -128,7 +128,6 @@ class OpenDelta {
   Restore restore_;
   std::uint64_t incarnation_ = 0;
   std::uint64_t newest_ = 0;
-  std::uint64_t others_worked_at_ = 0;  // The newest version when other regions last did.
   Screen screen_;
   Weigher weigher_;
   std::map<std::string, SizeLimit> recorded_;         // By the ledger, or on their way there.

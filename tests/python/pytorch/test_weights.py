@@ -1,6 +1,7 @@
 """Each site's say, and what one bad site can do, under the default update rule."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import headwater
 import numpy as np
@@ -150,12 +151,17 @@ def is_limited_after_an_outage(folder, uses_torch, *, rate, agree, alone):
         for each in peers * alone:
             each.site.close()
         run.start()
-        if not alone:
+        if alone:
+            odd.site.leave(PATIENCE_S)
+        else:
             back_at = odd.site.version.number + 10
             step_until(lambda: peers[0].site.version.number > back_at, *(x.step for x in peers))
-        odd.site.leave(PATIENCE_S)
-        last = odd.site.receipts[-1]
-        assert last.first_update > before
+            with ThreadPoolExecutor() as pool:
+                leaving = pool.submit(odd.site.leave, PATIENCE_S)
+                step_until(leaving.done, *(each.step for each in peers))
+                leaving.result()
+        *earlier, last = (each for each in odd.site.receipts if each.first_update > before)
+        assert not any("limited" in each.reason for each in earlier)
         return "limited" in last.reason
 
 
