@@ -610,3 +610,19 @@ A relayed parcel keeps its 5 s, where it first had 1 s. Its route is checked by 
 The simulator allows a sketch the error of S + 1 versions' moves, and took a move from the momentum alone. After two versions without momentum it so allowed no error at all.
 Hubs have gone by the version's own move there since a74b3de3. `--kind stripes --spares --seeds 810052` showed the gap: the error was 0.61, and one version had moved 1.87.
 The check now takes such a version's move from its own calculation of the weights. Buffers must still be exact, and the bound is the same for all other versions.
+
+## A reading of the last fixes
+
+A second reader read every change to a test since 3180de6e. These were not recorded elsewhere on this page.
+
+| Check | Change | Reading |
+|---|---|---|
+| UBSan on `block_codec.cc` | It has no checks of null, object size and pointer overflow, and is now optimized. ASan stays | Weaker. In return, the test of a burst of models keeps its time limit |
+| `Shifts`' check of one model | It waits until each rank has the bits, where it [read them at once](unsteady-tests.md#three-runs-of-one-commit) | The same bits, with looser timing. Accepted |
+| Two tests that remove a region with no hub up | They pass `--has-no-vote`, which the command now needs | As strict |
+| The note on a backup without revocations | It must now be absent for a backup of this release | Follows the fix |
+| Expected failures of a cap, a single pass, a warm-up, a named stream and a damaged entry | They are ordinary tests | As strict, or stricter |
+| The search in zipped sets, over drawn loops | It came and went with [a fix that was undone](bugs/search-never-ends-in-zipped-sets.md) | An expected failure shows the cause |
+
+Some outside scripts have copies that follow a break in the changelog, such as `resume` after a drain. Someone who didn't write those edits read them. One copy asks the opposite of its original, since a drain now outlasts a stop.
+The copy of the script for [a hub of another history](bugs/other-history-outlives-its-voters.md) passes though that bug is open, so it has likely lost its trigger.

@@ -4,7 +4,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 [The known issues](../../README.md#known-issues) list those that are open.
 
 - [With Accelerate and DeepSpeed, a schedule ran once for each rank](accelerate-deepspeed-schedule-runs-fast.md)
-- [Under Accelerate, a loader that drew on two sets trained a batch twice at each break, with no record](accelerate-holds-one-batch-in-all.md)
+- [Under Accelerate, a loader that drew on two sets trained a batch twice at each break, with no record (partly open)](accelerate-holds-one-batch-in-all.md)
 - [Accelerate read a stream ahead unnoticed](accelerate-reads-a-stream-ahead.md)
 - [The counter of acknowledged tokens fell while a hub recovered](acknowledged-tokens-start-again.md)
 - [A machine that was never formatted admits no site after a reboot in a cut (open)](added-region-keeps-no-note.md)
@@ -117,6 +117,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An empty disk cleared an old one of doubt](empty-disk-vouches-for-old.md)
 - [A machine with an empty disk was ready at once](empty-machine-is-ready.md)
 - [One site's empty reads barred good files for all sites, for good](empty-reads-bar-files.md)
+- [A stream's last files come again if the loop has turned to another set (open)](ended-files-come-again.md)
 - [A stream that had ended passed for one that the loop had left](ended-stream-passes-for-a-left-one.md)
 - [The evaluator joined held-out rows into longer ones](evaluator-glues-rows.md)
 - [A program that trained in a daemon thread crashed at its end](exit-beside-daemon-thread.md)
@@ -242,7 +243,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A new run silently started from an earlier run's weights](leftover-first-weights.md)
 - [With two loaders, Lightning made unrecorded repeats, or left a done batch untrained](lightning-miscounts-two-loaders.md)
 - [A limit that outlasted its peers cut sound work](limit-outlasts-its-peers.md)
-- [A limited site's last steps counted in full (open for a rate that was never far over the run's peak)](limited-site-ends-last.md)
+- [A limited site's last steps counted in full (partly open)](limited-site-ends-last.md)
 - [A NumPy line search and a loop of two optimizers were taken for each other](line-search-is-refused.md)
 - [Links that fell to a small part of their budget stalled versions](link-falls-without-notice.md)
 - [A region whose link can't carry a sketch loses its work](link-too-thin-for-a-sketch.md)
@@ -406,11 +407,11 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [After the documented recovery, exports lacked the frozen tensors](recovered-run-lacks-frozen.md)
 - [A refused site's model kept a new start from beginning](refused-site-blocks-new-start.md)
 - [A site whose updates were all refused held off the closing version](refused-site-holds-off-the-closing.md)
-- [A site that is refused while it waits for samples hangs, and never says why (open)](refused-site-waits-for-samples.md)
+- [A site that was refused while it waited for samples hung, and never said why](refused-site-waits-for-samples.md)
 - [The books lost refused tokens in a hub's crash](refused-tokens-vanish.md)
 - [A leader could abort if a region was added while it heard no hub](region-added-while-no-hub-is-heard.md)
 - [A residual that was dropped on its way was never sent again](relay-drops-a-residual.md)
-- [A relay stopped while a spare needed the vote behind it](relay-leaves-during-a-handover.md)
+- [A relay stopped while a spare needed the vote behind it (partly open)](relay-leaves-during-a-handover.md)
 - [A relay stopped before the hub behind it](relay-stops-before-its-hub.md)
 - [With one-way firewalls, hubs used dead relays and missed live ones](relays-are-told-the-wrong-way.md)
 - [After an operator's quarantine, a site of noise was never caught again](released-noise-is-never-caught.md)
@@ -566,7 +567,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A site gave up on a sound sample beside bad ones](sound-sample-is-accused.md)
 - [A spare admitted a site whose revocation was confirmed](spare-admits-revoked.md)
 - [A spare that couldn't recover erased the workers' stamps](spare-erases-vouching.md)
-- [A slow head gave way to a spare that was as slow](spare-is-as-slow.md)
+- [A slow head gave way to a spare that was as slow (partly open)](spare-is-as-slow.md)
 - [A spare that started without its head didn't know of a third voter](spare-misses-the-third-voter.md)
 - [A spare from before `format --again` fenced the new run's head](spare-of-an-earlier-start.md)
 - [After a spare takes a replica's stripe 0 on a thin link, the region's work didn't count for minutes](spare-on-a-thin-link.md)
@@ -684,7 +685,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`verify --export` gave an old version if the disk lacked a chapter](verify-stops-at-a-missing-chapter.md)
 - [A drain closed a restored closing version again](version-is-closed-twice.md)
 - [After all hubs crashed, a version's digest could be all zeros](version-loses-its-digest.md)
-- [Two heads on very slow disks gave up together](very-slow-heads-give-up-together.md)
+- [Two heads on very slow disks gave up together (partly open)](very-slow-heads-give-up-together.md)
 - [A voter without a spare stopped during another head's handover](voter-leaves-during-a-handover.md)
 - [`vouch` called a sound disk "empty, damaged or replaced"](vouch-calls-a-sound-disk-empty.md)
 - [`status` offered `vouch` for a disk that a spare had replaced](vouch-for-a-replaced-head.md)

@@ -1,4 +1,4 @@
-# A site that is refused while it waits for samples hangs, and never says why (open)
+# A site that was refused while it waited for samples hung, and never said why
 
 **Found by** an independent test of the clients.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Only `Step` and `WaitUntil` look at a refusal. A wait makes a step only if its plan has something to do, so `Supply.take` has no way out. Neither has a C++ loop that waits on `kEnding`.
 
-**Left to do.** End each wait with a whole step. No fix has been tried, as for [the other stalls](supply-stalls.md).
+**Fix.** `Take` tells a refused site that nothing is on its way, and Python [raises the refusal](wait-is-half-a-step.md).
 
-**Test.** `test_a_site_that_is_refused_while_it_waits_for_samples_says_so` is expected to fail.
+**Test.** `test_a_site_that_is_refused_while_it_waits_for_samples_says_so`.

@@ -1,4 +1,4 @@
-# A relay stopped while a spare needed the vote behind it
+# A relay stopped while a spare needed the vote behind it (partly open)
 
 **Found by** an independent test of the core.
 

@@ -19,5 +19,5 @@ If the bad sample is all that one set has left, it rides along with every trial 
 
 **Left to try.** Give the next trial to the set that has the fewest suspects, so that a lone rider is tried first. Draw sets of unequal and endless sizes before trusting it.
 
-**Tests.** It shares the expected failure of [the sound samples that fail](search-fails-a-sound-sample.md), which has the same cause. The endless turning itself depends on timing: two of six drawn loops showed it.
+**Tests.** `Suspects.KnownBugASearchOutlastsWaitsForTwoSetsInTurn` is expected to fail. It shows the cause, since the endless turning itself depends on timing: two of six drawn loops had it.
 `test_a_bad_sample_fails_none_of_an_endless_set_that_is_zipped_with_it` guards against the fix that was undone.

@@ -1,4 +1,4 @@
-# A slow head gave way to a spare that was as slow
+# A slow head gave way to a spare that was as slow (partly open)
 
 **Found by** an independent test of the core.
 

@@ -1,4 +1,4 @@
-# Two heads on very slow disks gave up together
+# Two heads on very slow disks gave up together (partly open)
 
 **Found by** an independent test of [the turns for slow disks](slow-heads-stop-out-of-turn.md).
 

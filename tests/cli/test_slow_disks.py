@@ -7,10 +7,16 @@ from hubs import SufferingHub
 
 # Each call returns a little before the disk would count as hung.
 SLOW_FSYNC = """
+#include <stdio.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 int fsync(int file) {
-  for (int tenth = 0; tenth < 160 && access("%s", F_OK) == 0; ++tenth) usleep(100000);
+  const char* flag = "%s";
+  char struck[4096];
+  snprintf(struck, sizeof struck, "%%s-%%d", flag, getpid());
+  if (access(flag, F_OK) == 0) mkdir(struck, 0700);
+  for (int tenth = 0; tenth < 160 && access(flag, F_OK) == 0; ++tenth) usleep(100000);
   return syscall(SYS_fsync, file);
 }
 """
@@ -33,6 +39,7 @@ def test_two_heads_that_are_too_slow_to_ask_for_turns_do_not_both_give_up(tmp_pa
             log = cluster.root / f"{cluster.machine(region, 1)}.log"
             eventually(lambda log=log: "is warm" in log.read_text())
         slow.touch()
+        eventually(lambda: len([*tmp_path.glob("slow-*")]) == 2)
         time.sleep(SLOW_FOR_S)
         slow.unlink()
         cluster.advances()
