@@ -550,6 +550,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [With slow disks no leader was elected](slow-disk-elects-no-leader.md)
 - [One site with a thin uplink stopped its region after a machine's restart](slow-donor-stops-the-region.md)
 - [After a hub's reboot, one site's slow uplink held up its region](slow-giver-stalls-region.md)
+- [A slow head that had asked while a voter was down never got its turn](slow-head-waits-in-vain.md)
 - [On slow disks, stopping heads handed over out of turn](slow-heads-stop-out-of-turn.md)
 - [`Join` started over for ever on a slow link](slow-link-never-joins.md)
 - [Some recoveries were slow (partly explained)](slow-recoveries.md)

@@ -36,6 +36,36 @@ TEST(VoteMover, WaitingHeadsStopTogetherOnlyIfTheMajorityGoesForGood) {
   }
 }
 
+// A slow head goes on asking when it is told that waiting is in vain.
+TEST(VoteMover, TurnsComeAgainOnceALostVoterIsBack) {
+  Instant now{std::chrono::hours(1)};
+  const ClusterConfig config{.regions = std::vector<RegionConfig>(3, {.replica = true})};
+  const Ledger ledger;
+  HubRoster roster(config, now);
+  VoteMover mover(config, ledger, roster, now);
+  std::uint64_t serial = 0;
+  const auto agenda_after_hearing = [&](RegionId regions) {
+    for (RegionId region = 0; region < regions; ++region) {
+      proto::Report report;
+      report.set_nonce(1);
+      report.set_serial(++serial);
+      report.set_voting(true);
+      report.set_moves(region == 0);
+      roster.Take(region, report, now);
+    }
+    roster.SetTime(now);
+    mover.Review(/*change_is_open=*/false, now);
+    proto::Agenda agenda;
+    mover.Describe(1, agenda);
+    return agenda;
+  };
+  now += 2 * VoteMover::kTimeToReturn;
+  ASSERT_TRUE(agenda_after_hearing(2).may_move());
+  const proto::Agenda agenda = agenda_after_hearing(3);
+  EXPECT_TRUE(agenda.has_moving());
+  EXPECT_FALSE(agenda.may_move());
+}
+
 TEST(VoteMover, AVoterWithoutASpareStaysOnlyWhileAnothersSpareNeedsIt) {
   constexpr Instant kNow{std::chrono::hours(1)};
   const Ledger ledger;

@@ -25,8 +25,9 @@ bool VoteMover::Review(bool change_is_open, Instant now) {
   const bool overdue = now >= moved_at_ + kLongestTurn;
   if (overdue) moving_.reset();
   const bool majority_stays = census.staying >= voters.majority();
-  // It lasts, so that a head that asks a moment later stops together with the others.
-  in_vain_ = in_vain_ && census.one_waits;
+  // It lasts until a turn is possible again, so that a head that asks a moment later stops together
+  // with the others.
+  in_vain_ = in_vain_ && census.one_waits && census.votes <= voters.majority();
   if (census.one_waits && !moving_ && !in_vain_ && !change_is_open) {
     if (census.next && census.votes + (majority_stays ? census.leavers : 0) > voters.majority()) {
       moving_ = census.next;
