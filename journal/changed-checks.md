@@ -620,6 +620,7 @@ A second reader read every change to a test since 3180de6e. These were not recor
 | UBSan on `block_codec.cc` | It has no checks of null, object size and pointer overflow, and is now optimized. ASan stays | Weaker. In return, the test of a burst of models keeps its time limit |
 | `Shifts`' check of one model | It waits until each rank has the bits, where it [read them at once](unsteady-tests.md#three-runs-of-one-commit) | The same bits, with looser timing. Accepted |
 | Two tests that remove a region with no hub up | They pass `--has-no-vote`, which the command now needs | As strict |
+| The removal of a first voter with no hub up | It is still refused, now as "can't tell". With `--has-no-vote` it goes through | Follows the fix. The test names the new words |
 | The note on a backup without revocations | It must now be absent for a backup of this release | Follows the fix |
 | Expected failures of a cap, a single pass, a warm-up, a named stream and a damaged entry | They are ordinary tests | As strict, or stricter |
 | The search in zipped sets, over drawn loops | It came and went with [a fix that was undone](bugs/search-never-ends-in-zipped-sets.md) | An expected failure shows the cause |

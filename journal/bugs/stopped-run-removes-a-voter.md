@@ -8,7 +8,7 @@ In the same state, the command refused to remove a region that had been demoted.
 **Cause.** Only the ledger knows who votes. With no hub to ask, the command went by the cluster file.
 
 **Fix.** The command refuses unless a majority answers. The operator's folder is the same with and without a promotion, so it can't tell.
-Under the Helm chart that folder may never reach a hub, so `--has-no-vote` takes the operator's word. It counts only while no hub answers.
+Under the Helm chart that folder may never reach a hub, so `--has-no-vote` takes the operator's word. It counts only while no hub answers, and also for one of the file's first voters, which may have been demoted.
 After a wrong word, `status` names the removed voter and the way back, even without a leader.
 
 | Option | Outcome |

@@ -70,6 +70,7 @@ def test_a_backup_of_0_3_0_keeps_out_whoever_was_revoked_since_the_folder_was_co
         eventually(lambda: hubs.status("north").get("digest") == DIGEST)
         gone = "--credentials", folder / "credentials/sites/north/gone.pem"
         done = call("export", hubs.folder, tmp_path / "model", *gone, "--timeout-s=60")
+    assert done.returncode == 0 or "was revoked" in done.stderr, done.stderr
     with known_bug("neither the backup nor the copy knows of the revocation"):
         assert done.returncode == 1
 

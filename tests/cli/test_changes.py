@@ -175,7 +175,7 @@ def test_a_hub_takes_a_budget_and_runs_on_with_a_bad_file(run):
         (["add-region", "--region=east", "--budget-mbit-s=1"], "unlike every other"),
         (["add-region", "--region=../x", "--budget-mbit-s=1"], "must be a quoted name"),
         (["add-region", "--region=x=a,b", "--budget-mbit-s=1"], "has 2 hosts"),
-        (["remove-region", "--region=east"], "votes"),
+        (["remove-region", "--region=east"], "can't tell whether"),
     ],
 )
 def test_a_refused_change_writes_nothing(tmp_path, words, expected):
