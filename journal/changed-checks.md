@@ -623,6 +623,7 @@ A second reader read every change to a test since 3180de6e. These were not recor
 | The removal of a first voter with no hub up | It is still refused, now as "can't tell". With `--has-no-vote` it goes through | Follows the fix. The test names the new words |
 | The note on a backup without revocations | It must now be absent for a backup of this release | Follows the fix |
 | Expected failures of a cap, a single pass, a warm-up, a named stream and a damaged entry | They are ordinary tests | As strict, or stricter |
+| `backup --every` at a hub with a damaged entry | It had to log the damage, and write a backup once the others were back. It must now write one at once, and another after their return | The fix outdated it, and it failed in CI. A backup no longer meets that damage, so nothing now tests that a hub calls it passing |
 | The search in zipped sets, over drawn loops | It came and went with [a fix that was undone](bugs/search-never-ends-in-zipped-sets.md) | An expected failure shows the cause |
 
 Some outside scripts have copies that follow a break in the changelog, such as `resume` after a drain. Someone who didn't write those edits read them. One copy asks the opposite of its original, since a drain now outlasts a stop.

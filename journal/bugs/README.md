@@ -145,6 +145,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A new leader let a limited region's delta in whole](failover-forgets-the-limit.md)
 - [An applied update was reported as lost, after its hub forgot the session](false-fate-after-many-sessions.md)
 - [An applied update was reported as lost, after a namesake had worked](false-fate-after-namesake.md)
+- [A Trainer that ended with its passes warned that `max_steps` had ended it](false-warning-of-max-steps.md)
 - [Replicas that were 2 s apart elected nobody](far-replicas-elect-nobody.md)
 - [Long work was added to another model than its own (the rule's nature)](far-work-is-added-elsewhere.md)
 - [In long versions a faster region has less say than its tokens (the rule's nature)](fast-region-has-less-say.md)
@@ -619,6 +620,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A rebooted survivor gave no backup (partly open)](survivor-gives-no-backup.md)
 - [Weights that were swapped in across `remain` counted as a load](swap-across-a-wait-is-a-load.md)
 - [Putting perturbed weights back with `load_state_dict` dropped the step](swap-back-drops-steps.md)
+- [A shuffled stream of several tables was numbered as each site listed them](tables-are-numbered-as-listed.md)
 - [A handover lost the running mean that `drain` had named](takeover-loses-running-mean.md)
 - [Three takeovers left a pinned version on no hub](takeovers-strand-a-pin.md)
 - [A tensor's name could write a line into a hub's log](tensor-name-forges-log-line.md)

@@ -8,8 +8,6 @@
 
 **Fix.** A hub calls no damage to its own disk lasting, since the others repair it.
 
-**Test.** `test_a_backup_waits_until_a_damaged_entry_is_mended`.
+**Test.** `test_backups_go_on_before_and_after_a_damaged_entry_is_mended`. Such a backup [no longer waits](lost-chapter-stops-the-votes.md) for the repair.
 
 **Cost.** If no hub has a good copy, a backup fails only at its timeout.
-
-**Still open.** `members` and `ledger` ask one hub once, so they still fail on such an entry. That is [a cause of its own](commands-take-one-hubs-view.md).

@@ -171,8 +171,9 @@ class HeadwaterCallback(TrainerCallback):
     def _warn_of_passes(self, site: TorchSite, state: TrainerState) -> None:
         if site._rank or not (self._leased and self._leased.has_end):
             return
-        if self._is_data_over and not site._steps:
-            say(logging.WARNING, "this job has made no step, since the data's passes are over")
+        if self._is_data_over:
+            if not site._steps:
+                say(logging.WARNING, "this job has made no step, since the data's passes are over")
         elif self._leased.has_more and state.global_step >= state.max_steps:
             say(logging.WARNING, "max_steps has ended this job before the data's last pass")
 

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from backups import ShapedRun, back_up, saved_in
-from command import BIN, REGIONS, eventually, objects, output, preloading
+from command import BIN, REGIONS, call, eventually, objects, output, preloading, refusal
 from headwater import ArraySite, Data
 from local_run import step_until
 
@@ -188,9 +188,12 @@ def damaged(tmp_path):
         yield hubs
 
 
-def test_a_backup_waits_until_a_damaged_entry_is_mended(damaged, target):
+def test_backups_go_on_before_and_after_a_damaged_entry_is_mended(damaged, target):
     options = "--region=north", "--allow-old", "--every=1s", "--timeout-s=2"
     damaged.start("backup", BIN / "headwater", "backup", damaged.folder, target, *options)
-    damaged.logs("backup", "is damaged on this hub's disk")
-    damaged.serve_all("east", "west")
     damaged.logs("backup", "wrote version")
+    assert "is damaged on this hub's disk" in refusal("members", damaged.folder, "--timeout-s=2")
+    damaged.serve_all("east", "west")
+    order = "quarantine", damaged.folder, "--region=east", "--timeout-s=60"
+    eventually(lambda: call(*order).returncode == 0)
+    eventually(lambda: len(saved_in(damaged.log("backup"))) > 1)

@@ -43,7 +43,9 @@ class StreamFiles:
         if "BufferShuffled" in kinds:
             self.order = _as_listed([*enumerate(_shuffles_in(stream._ex_iterable))])
         if kinds & SHUFFLES:  # A folder lists its files in any order.
-            self.order.sort(key=[*_names_in(stream._ex_iterable)].__getitem__)
+            source = stream._ex_iterable
+            keys = [*zip(_names_in(source), _first_rows_in(source), strict=True)]
+            self.order.sort(key=keys.__getitem__)
 
     def file(self, index: int) -> Any:
         """By the stream's own index. To interleave one Parquet file only sleeps for seconds."""
@@ -170,6 +172,21 @@ def _names_in(part: Any, cut: Cut = os.path.basename) -> Iterator[list[list[str]
     lists = [each for _, each in sorted(part.kwargs.items()) if isinstance(each, list)]
     for index in range(part.num_shards):
         yield [_name_of(each[index], cut) for each in lists]
+
+
+def _first_rows_in(part: Any) -> Iterator[str]:
+    """One for each file. A table has no name, so its first row stands for one in all its shards."""
+    if not hasattr(part, "kwargs"):
+        for each in _inner_parts(part):
+            yield from _first_rows_in(each)
+        return
+    tables = [each[0] for each in part.kwargs.values() if isinstance(each, list) and each]
+    rows = [x.with_format("arrow")[:1].to_pylist() for x in tables if _is_table(x)]
+    yield from [repr(rows)] * int(part.num_shards)
+
+
+def _is_table(source: object) -> bool:
+    return type(source).__module__ == "datasets.arrow_dataset"
 
 
 def _name_of(source: Any, cut: Cut, depth: int = 3) -> list[str]:

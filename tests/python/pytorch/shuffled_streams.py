@@ -66,6 +66,13 @@ for parts in [first, second.shuffle()], [first.shuffle().shuffle(), second.shuff
         numbers = [next(iter(found.file(index)))["row"] // ROWS for index in found.order]
         assert numbers == [*range(FILES)]
 
+# Tables have no names, and a folder lists them in any order.
+tables = [datasets.Dataset.from_dict({"row": [*range(at, at + 3)]}) for at in range(0, 9, 3)]
+for listed in tables, tables[::-1]:
+    whole = datasets.concatenate_datasets([each.to_iterable_dataset(3) for each in listed])
+    found = StreamFiles(whole.shuffle())
+    assert [each["row"] for index in found.order for each in found.file(index)] == [*range(9)]
+
 # A source may be any object.
 parent = SimpleNamespace()
 parent.shards = [SimpleNamespace(parent=parent, number=number) for number in range(9)]

@@ -37,7 +37,9 @@ def test_a_trainer_that_asks_for_a_single_pass_ends_with_it(plain_run):
 
 
 @pytest.mark.parametrize("done", [40, 80])
-def test_it_ends_with_its_own_passes_though_another_site_has_asked_for_more(plain_run, done):
+def test_it_ends_with_its_own_passes_though_another_site_has_asked_for_more(
+    plain_run, done, caplog
+):
     other = Climber(plain_run, tokens_per_step=LENGTH)
     with other.site:
         for _ in islice(other.site.batches(Data("rows", 80, passes=None), 8), done // 8):
@@ -50,6 +52,7 @@ def test_it_ends_with_its_own_passes_though_another_site_has_asked_for_more(plai
     assert objects("data", plain_run.folder)[0]["passes_done"] > 0
     assert not any(heard[:-1])
     assert len({*rows[:40]}) == 80 - done
+    assert "max_steps has ended" not in caplog.text
 
 
 def test_data_that_was_given_no_passes_goes_on(plain_run):
