@@ -509,7 +509,7 @@ These stay as they are.
 | Check | Why |
 |---|---|
 | The count of voters in another region's `status` has 10 s | That region hears of the fault a moment after the hub itself |
-| An outage's progress with S = 4 | Whether a stop ages the work past 4 is a matter of timing. With S = 2 it always does, and `test_a_clean_restart_of_all_hubs_discounts_no_work` has the old assertion and is expected to fail |
+| An outage's progress with S = 4 | Whether a stop ages the work past 4 is a matter of timing. With S = 2 it always does, and `test_a_clean_restart_of_all_hubs_discounts_no_work` is expected to fail. It reads the receipts, since the old bound on the export might pass by chance there |
 | The splits wait for the closing version | Two runs can be compared only if they have the same versions |
 | The lab's T + 1 s, its thin regions and its bound on a share | The lab sees a round only when a site does. The audit has T and the shares exactly, and work that a thin link loses is a known issue |
 | `--uneven` waits 270 or 900 s | A majority that needs a thin voter is a known issue |

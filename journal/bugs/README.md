@@ -371,6 +371,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`pin` waited for a paused replica](pin-waits-for-a-paused-replica.md)
 - [A Trainer with a plain DataLoader of its own ignored the run's samples](plain-loader-ignores-the-run.md)
 - [The end of a `Pool` dropped the last work of its tasks](pool-kills-its-sites.md)
+- [Under Accelerate, a sampler that sorted a pool of batches trained its last pool many times](pooled-batches-come-again.md)
 - [A preempted Slurm job ended for good, as completed](preempted-job-ends-for-good.md)
 - [A site that adds noise for privacy was quarantined](privacy-noise-is-quarantined.md)
 - [SAM with gradient accumulation is stopped as training with no optimizer, now only in 16 bits](probes-are-taken-for-training.md)
@@ -579,6 +580,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A spike's last good version was deleted while its alert fired](spike-loses-its-good-version.md)
 - [After a restore, a spike named an abandoned version as the last good one](spike-names-an-abandoned-version.md)
 - [A spike named a ruined version as the last good one](spike-names-bad-version.md)
+- [A batch that a sampler splits counts as trained with its first part (open)](split-batch-counts-as-trained.md)
 - [A split inside a striped hub stopped a bare majority](split-hub-stops-versions.md)
 - [Hubs that don't vote and can't reach each other stopped all versions](spokes-stop-versions.md)
 - [A run that a pipeline began lost the names of tied tensors](stages-lose-tied-names.md)

@@ -6,7 +6,7 @@
 
 **Cause.** The site took the newest batch of each set for the one that Accelerate holds back, though Accelerate holds one in all. So a trained batch passed for read-ahead, and came again.
 
-**Fix.** The site notes what the loader's newest batch is made of, and holds back just those parts. A batch that joins two of one set's had lost one in the same way.
+**Fix.** The site notes what the loader's newest batch is made of, and holds back just those parts. That holds only for a loader that has drawn on several sets, since it [broke samplers that pool one set's batches](pooled-batches-come-again.md).
 
 Reading the fix showed one more case. A batch that was held back at a break counted as trained once a later epoch, of another set, came to its end. The loader's end now counts only for its own iteration.
 

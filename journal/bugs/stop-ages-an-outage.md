@@ -19,7 +19,7 @@ That usually makes 4, and on a busy machine 5. 0.2.0 hid this, since it [undid t
 `test_stale_progress_of_an_outage_counts_for_what_its_receipts_say` has S = 2, and holds the export to the receipts. There they kept 0.6, and the error was 0.023 to 0.027.
 
 **What is left.** With the default S, a clean restart of all hubs can cost a sixth of the outage's work, or more.
-`test_a_clean_restart_of_all_hubs_discounts_no_work` has the first test's assertion with S = 2, where the discount is certain, and is expected to fail.
+`test_a_clean_restart_of_all_hubs_discounts_no_work` reads the receipts with S = 2, where the discount is certain, and is expected to fail.
 
 **Tried, and undone.** A site sealed its first steps apart if it had lost its hub, knew its last update's fate, and had a newer version than its work began from. The rest of the outage then dates from the closing version.
 

@@ -20,7 +20,8 @@ def follow_prefetchers(supply: Supply, loader: "Delivery | None") -> None:
     """Accelerate and Lightning take a batch from the loader before the loop gets the last one."""
     shards: dict[int, Shard] = {}
     fetches: Fetches | None = None
-    latest, key = loader.latest if loader else None, id(supply)
+    latest, drawn_on = (loader.latest, loader.iterations) if loader else (deque(), {})
+    key = id(supply)
     for module, frame in _callers():
         if not module.endswith((ACCELERATE, LIGHTNING)):
             continue
@@ -37,7 +38,7 @@ def follow_prefetchers(supply: Supply, loader: "Delivery | None") -> None:
 
     def held_back() -> int:
         held = sum(each.holds_batch for each in shards.values())
-        if latest is not None:  # Those of the loader's batches may have any number of this set's.
+        if len(drawn_on) > 1:  # Those of the loader's batches may have none of this set's.
             held = sum(each.count(key) for each in [*latest][:held])
         return held + (fetches.held_back() if fetches else 0)
 

@@ -68,13 +68,10 @@ def test_stale_progress_of_an_outage_counts_for_what_its_receipts_say(tmp_path):
 
 def test_a_clean_restart_of_all_hubs_discounts_no_work(tmp_path):
     # The default of 4 is passed only on a busy machine.
-    progress, held, receipts = train_through_an_outage(
-        tmp_path / "run", ["north", "south"], max_staleness=2
-    )
+    *_, receipts = train_through_an_outage(tmp_path / "run", ["north", "south"], max_staleness=2)
     assert all(each.verdict == "applied" for each in receipts)
-    is_held = np.linalg.norm(held - progress) < 0.15 * np.linalg.norm(progress)
     with known_bug("the versions that a stop makes age all the work that follows"):
-        assert is_held or all(each.kept == 1 for each in receipts)
+        assert all(each.kept == 1 for each in receipts)
 
 
 def test_a_far_faster_region_that_joins_is_not_taken_for_the_end_of_an_outage(tmp_path):

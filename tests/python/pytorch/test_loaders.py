@@ -266,6 +266,42 @@ def test_accelerate_holds_back_only_the_sets_that_its_next_batch_has(run, seed, 
     assert in_ledger(run) == sorted(x % 1000 for x in trained)
 
 
+def test_accelerate_trains_a_pool_of_batches_once_in_the_order_that_a_sampler_chose(run):
+    class Pools:
+        def __iter__(self):
+            going = iter(batches)
+            while pool := [*islice(going, 4)]:
+                yield from reversed(pool)
+
+    climber, trained = Climber(run), []
+    batches = climber.site.batches(Data("rows", 32), 2, per_step=1)
+    loader = Accelerator(cpu=True).prepare(DataLoader(range(32), batch_sampler=Pools()))
+    while batches.remain():
+        for batch in loader:
+            trained += batch.tolist()
+            climber.climb(1)
+    assert sorted(trained) == [*range(32)]
+
+
+@pytest.mark.parametrize(("size", "per_step"), [(2, 2), (8, 1)])
+def test_a_sampler_may_join_or_split_the_batches_of_one_set(run, size, per_step):
+    class Fours:
+        def __iter__(self):
+            rows = (row for batch in batches for row in batch)
+            while four := [*islice(rows, 4)]:
+                yield four
+
+    climber, trained = Climber(run), []
+    batches = climber.site.batches(Data("rows", 100), size, per_step=per_step)
+    loader = DataLoader(range(100), batch_sampler=Fours())
+    for batch in islice(Accelerator(cpu=True).prepare(loader) if size < 4 else loader, 1):
+        trained += batch.tolist()
+        climber.climb(1)
+    climber.site.leave()
+    with known_bug("the first part's step holds the whole batch") if size > 4 else nullcontext():
+        assert {*in_ledger(run)} <= {*trained}
+
+
 @pytest.mark.parametrize("is_prepared", [False, True])
 def test_a_sampler_that_zips_two_sets_has_each_batch_once_after_a_break(run, is_prepared):
     class Turns:
