@@ -574,7 +574,7 @@ The expected failure for [a narrow count](bugs/int64-count-is-rounded.md) had be
 The job's log was lost. Slurm signals every process of a step, so it may have ended the `touch` that the job's trap began. The trap now writes the file with no process of its own, and the checks are unchanged. That cause is a guess.
 ## The fixtures of format 5
 
-`format-5` and `backup-5` are of an unreleased format, and were written again by the programs of 5be8e364. So their digests have changed. `format-5-spare` is new, and has a spare's disk in the midst of a takeover.
+`format-5` and `backup-5` are of an unreleased format, and were last written by the programs of 2406a822. So their digests have changed. `format-5-spare` has a spare's disk in the midst of a takeover.
 Together they have every field that format 5 added but `DataDone.earlier`, which four kinds of stream failed to bring about.
 
 ## Outside scripts that the chart's fixes outdated

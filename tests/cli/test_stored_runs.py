@@ -120,6 +120,7 @@ def test_format_5_has_its_new_fields():
     assert {"parts", "doubted", "readings", "failed", "retried"} - words == set()
     assert {"slice", "begins_slices", "ends_slices", "restored", "number"} - words == set()
     assert {"drained", "capped", "reported_from", "limited_steps"} - words == set()
+    assert {"alone", "wrong"} - words == set()
     assert (HERE / "stored/format-5/held").read_text() == "3"
 
 

@@ -9,7 +9,7 @@ from hubs import SharingHubs
 from local_run import LocalRun
 
 STORED = Path(__file__).resolve().parents[1] / "cli/stored/backup-4"
-BACKUP_5_DIGEST = "9b0dae26174d1f757a896b299e4691e7"
+BACKUP_5_DIGEST = "756eb5085efd010ae26e17a9e3f4a936"
 
 
 class Saved(NamedTuple):
