@@ -6,8 +6,8 @@
 
 **Cause.** The site held back all that the loader's newest batch had taken from the run. That was the whole pool in the first case, and nothing in the second.
 
-**Fix.** A loader that has drawn on only one set holds back one batch, as before that fix.
+**Fix.** A loader that has drawn on only one set holds back one batch, as before that fix. The same tester then pooled two sets in a row, so no loader's batch now counts for more than `per_step` of a set's.
 
 **Test.** `test_accelerate_trains_a_pool_of_batches_once_in_the_order_that_a_sampler_chose`.
 
-**Cost.** None known. A pool that draws on several sets was not tried.
+**Cost.** None known. A pool on several sets was tried only with one batch for each step.

@@ -6,9 +6,11 @@
 
 **Cause.** A shuffled stream's files are sorted by name. A table's shard had been named by all of its fields, which was slow, and the repair gave it no name at all.
 
-**Fix.** A table's first row stands for its name, in all of its shards. So the shards of one table keep their order, even if its rows differ between sites.
+**Fix.** The least first row of a table's shards stands for its name. So the shards of a single table keep their order, even if its rows differ between sites.
 A table's fingerprint would have been cheaper, but it can depend on the path that the table was loaded from.
+
+**What went wrong.** The first form read only a table's first shard. The same tester shuffled each table with a seed for each site, which puts another shard first, and lost 56 of 256 rows.
 
 **Test.** The tables in `shuffled_streams.py`.
 
-**Cost.** One row of each table is read.
+**Cost.** One row of each shard is read, which took 1.4 s for 512 shards on a busy machine.

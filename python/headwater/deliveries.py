@@ -39,7 +39,7 @@ def follow_prefetchers(supply: Supply, loader: "Delivery | None") -> None:
     def held_back() -> int:
         held = sum(each.holds_batch for each in shards.values())
         if len(drawn_on) > 1:  # Those of the loader's batches may have none of this set's.
-            held = sum(each.count(key) for each in [*latest][:held])
+            held = sum(min(each.count(key), supply.per_step) for each in [*latest][:held])
         return held + (fetches.held_back() if fetches else 0)
 
     supply.held_back = held_back

@@ -175,14 +175,17 @@ def _names_in(part: Any, cut: Cut = os.path.basename) -> Iterator[list[list[str]
 
 
 def _first_rows_in(part: Any) -> Iterator[str]:
-    """One for each file. A table has no name, so its first row stands for one in all its shards."""
+    """One for each file. A table has no name, so the least first row of its shards is that of all.
+
+    A shuffle may have moved the shards.
+    """
     if not hasattr(part, "kwargs"):
         for each in _inner_parts(part):
             yield from _first_rows_in(each)
         return
-    tables = [each[0] for each in part.kwargs.values() if isinstance(each, list) and each]
-    rows = [x.with_format("arrow")[:1].to_pylist() for x in tables if _is_table(x)]
-    yield from [repr(rows)] * int(part.num_shards)
+    shards = [x for each in part.kwargs.values() if isinstance(each, list) for x in each]
+    rows = (repr(x.with_format("arrow")[:1].to_pylist()) for x in shards if _is_table(x))
+    yield from [min(rows, default="")] * int(part.num_shards)
 
 
 def _is_table(source: object) -> bool:

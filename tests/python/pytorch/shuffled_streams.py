@@ -67,11 +67,15 @@ for parts in [first, second.shuffle()], [first.shuffle().shuffle(), second.shuff
         assert numbers == [*range(FILES)]
 
 # Tables have no names, and a folder lists them in any order.
-tables = [datasets.Dataset.from_dict({"row": [*range(at, at + 3)]}) for at in range(0, 9, 3)]
-for listed in tables, tables[::-1]:
-    whole = datasets.concatenate_datasets([each.to_iterable_dataset(3) for each in listed])
-    found = StreamFiles(whole.shuffle())
-    assert [each["row"] for index in found.order for each in found.file(index)] == [*range(9)]
+tables = [datasets.Dataset.from_dict({"row": [at, at + 3, at + 6]}) for at in range(3)]
+for seed, listed in enumerate([tables, tables[::-1]] * 4):
+    parts = [each.to_iterable_dataset(3) for each in listed]
+    each_shuffled = datasets.concatenate_datasets([each.shuffle(seed) for each in parts])
+    whole_shuffled = datasets.concatenate_datasets(parts).shuffle(seed)
+    for whole, expected in (whole_shuffled, range(9)), (each_shuffled, [0, 3, 6, 1, 4, 7, 2, 5, 8]):
+        found = StreamFiles(whole)
+        rows = [each["row"] for index in found.order for each in found.file(index)]
+        assert rows == [*expected]
 
 # A source may be any object.
 parent = SimpleNamespace()

@@ -266,17 +266,18 @@ def test_accelerate_holds_back_only_the_sets_that_its_next_batch_has(run, seed, 
     assert in_ledger(run) == sorted(x % 1000 for x in trained)
 
 
-def test_accelerate_trains_a_pool_of_batches_once_in_the_order_that_a_sampler_chose(run):
+@pytest.mark.parametrize("names", ["a", "ab"])
+def test_accelerate_trains_a_pool_of_batches_once_in_the_order_that_a_sampler_chose(run, names):
     class Pools:
         def __iter__(self):
-            going = iter(batches)
-            while pool := [*islice(going, 4)]:
-                yield from reversed(pool)
+            for at, going in enumerate(map(iter, sets)):
+                while pool := [*islice(going, 4)]:
+                    yield from ([size * at + x for x in each] for each in reversed(pool))
 
-    climber, trained = Climber(run), []
-    batches = climber.site.batches(Data("rows", 32), 2, per_step=1)
+    climber, trained, size = Climber(run), [], 32 // len(names)
+    sets = [climber.site.batches(Data(name, size), 2, per_step=1) for name in names]
     loader = Accelerator(cpu=True).prepare(DataLoader(range(32), batch_sampler=Pools()))
-    while batches.remain():
+    while any(each.remain() for each in sets):
         for batch in loader:
             trained += batch.tolist()
             climber.climb(1)
