@@ -8,6 +8,6 @@
 
 **Fix.** A hub calls no damage to its own disk lasting, since the others repair it.
 
-**Test.** `test_backups_go_on_before_and_after_a_damaged_entry_is_mended`. Such a backup [no longer waits](lost-chapter-stops-the-votes.md) for the repair.
+**Test.** `test_backups_go_on_before_and_after_a_damaged_entry_is_mended`. Such a backup [no longer waits](lost-chapter-stops-the-votes.md) for the repair, so the test would pass without this fix.
 
 **Cost.** If no hub has a good copy, a backup fails only at its timeout.

@@ -192,8 +192,10 @@ def test_backups_go_on_before_and_after_a_damaged_entry_is_mended(damaged, targe
     options = "--region=north", "--allow-old", "--every=1s", "--timeout-s=2"
     damaged.start("backup", BIN / "headwater", "backup", damaged.folder, target, *options)
     damaged.logs("backup", "wrote version")
-    assert "is damaged on this hub's disk" in refusal("members", damaged.folder, "--timeout-s=2")
+    members = "members", damaged.folder, "--region=north", "--timeout-s=2"
+    eventually(lambda: "is damaged on this hub's disk" in refusal(*members))
     damaged.serve_all("east", "west")
     order = "quarantine", damaged.folder, "--region=east", "--timeout-s=60"
     eventually(lambda: call(*order).returncode == 0)
     eventually(lambda: len(saved_in(damaged.log("backup"))) > 1)
+    eventually(lambda: call(*members).returncode == 0)
