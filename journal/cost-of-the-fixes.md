@@ -40,6 +40,8 @@ the arrears and the residuals' copies, but it needs 4% more. The likely cause is
 An earlier comparison, of a084b7d on seeds 21 to 23, gave no times. Its host withheld about half of the CPU, so sites were busy for 0.43 to 0.80 of the time, and no run of either commit reached the target in 135 s.
 All six runs kept the promises.
 
+On seeds 181 to 183, the code of 0.3.0 (e2435d2) took 105, 104 and 105 s, in turn with 113, 111 and 111 s for 0.2.0.
+
 ## The fixes after 0.3.0
 
 Hubs now compute each version twice, and sites make one more pass over each update. Commit 315192df took turns with 0.3.0 on an otherwise idle machine of 32 cores, with `bench/run main-job plain --seeds N`.
@@ -60,3 +62,14 @@ Later fixes added a sample of each step, credit for long messages, and the run's
 | 8f8e4252 | 101.3 | 103.5 | 102.3 |
 
 No run broke a promise, and they show no cost. The first run waited 62 s for the host's cores in all, and the others under 2 s, so the first pair shows no gain either.
+
+The last change to the C++ of 0.4.0 came before 2406a822, which took turns with 0.3.0 in the same way:
+
+| Seconds to the target | Seed 201 | Seed 202 | Seed 203 |
+|---|---|---|---|
+| 0.3.0, f12d6084 | 104.9 | 102.3 | 101.0 |
+| 2406a822 | 102.9 | 102.9 | 101.4 |
+
+No run broke a promise, and sites were busy for 0.976 to 0.981 of the time. The medians differ by 0.6%, which is inside the release's range. The hubs used more CPU on every seed: 120 to 123 s, against 110 to 118.
+
+The last fixes changed when work is limited or capped. `scenarios/gpt.toml` trains a transformer on 12 sites. It ended at a loss of 1.6221 before them, at 3180de6e, and at 1.6211 after. That is one run each, with no faulty site.

@@ -160,22 +160,44 @@ Five runs still had an alarm. Three met documented limits, and one the late undo
 About 70 drawn runs of the clients and 75 of the operator's commands lost nothing either. 
 **On f814481d,** two more recorded runs kept every promise, and 24 drawn layouts of firewalls kept versions going.
 
+**On 3180de6e,** 16 recorded runs lost and doubled nothing, after three first tries were set aside: two for a fault of the harness, and one that stalled for 41 s on shared cores. The checker caught 82 of 85 forgeries, and skipped the rest.
+It did not show [the refused work in a restored model](bugs/restored-model-gets-refused-work.md), which the same tester found by reading.
+
+**On 667a011e, and on 24311781 after the last fix,** there were 16 recorded runs each. None lost a version or doubled any work. Four raised an alarm:
+
+| Alarm | Reading |
+|---|---|
+| P6: a hub with no fault lost updates | One worker fell silent from the moment that a slow disk began, until just after it ended. The harness slows disks of other regions without recording which, and the runtime folder too. So this is inferred from the times |
+| A run from a backup didn't finish its data | Its region was quarantined when the backup was made, and backups now keep that |
+| P9: two files were repeated with no cause | Their site had left. Its last rows reached a version just after the other site's, which the checker didn't expect. The ledger had the repeats |
+| A hub lacked two pins at the end | It had a fifth of the others' link, and no vote. The manual allows that |
+
+**Earlier testers' scripts** ran on b4c7c0d0, which lacks only the last repair of two Python files. Of 385, 373 passed, 19 of them as corrected copies. Ten show known issues, and two failed.
+One is a lab run that made too few versions on crowded cores, and passed when it had ten of its own. The other allows a closed model to move by 1% of its job, at 1.2 bits. In six more runs each, it failed three times here with at most 1.3%, and twice on 0.3.0 with at most 1.5%.
+On that commit, `make demo` passed, the wheel trained outside the checkout, and three runs and backups of 0.3.0 gave their digests.
+
+**On 24311781,** 24 new seeds of chaos passed, as did new seeds of all 23 kinds of simulation. Under Clang, ASan and UBSan passed 1,661 tests and a hundredth of the simulator's seeds, and TSan passed 1,489 tests.
+Those runs left out `pace`, and TSan also the other suites in virtual time. `make sanitize` itself was not run.
+
 **Leads that nobody has tried:**
 
 - A far operator's `pin` may starve if the pins change faster than a round trip. `step(0)` moves a lone NumPy site's schedule.
-- A stream with 5 bad files among 16 once also failed two sound ones. A site exits with 1 if a bad sample's last try is its last update.
+- A stream with 5 bad files among 16 once also failed two sound ones.
 - Uploads to a bucket, real systemd and real pods got no test from outside.
 - A spare may overwrite a copy that 0.3.0 made of another history.
 - A NumPy site that is reset during a wait for samples writes to its arrays, which a loop with its own copy would undo.
-- A restore may keep the old rule's `outage`. A checkpoint's fetch of over 10 s may let a new site join at an old version.
+- A checkpoint's fetch of over 10 s may let a new site join at an old version.
 - Under `datasets` 5, a shuffle with no buffer may number files wrongly. DeepSpeed's `OneCycle` may get another momentum in its first step.
 - Seen once: with every `fsync` at 0.7 s, `promote` took over 50 s. A link with a ninth of the budget slowed a small model's versions threefold. Two sites of a stream exited with 1 under faults.
 - A branch on the main run's addresses may send `restore` to the main run.
-- Repeating an interrupted `restore` may lose the first one's undo.
 - Seen once: the restart of a hub that was left behind slowed the run tenfold for 15 s. Wide regions behind a thin relay had fetched nothing after 120 s.
 - Seen once: `catch_up` reached 100 while the run stood at 10, by counting refused steps. A `ChainedScheduler` that was made after its optimizer's load had a tenth of its rate.
-- Seen once: Lightning with `limit_train_batches` and accumulation never trained its last batch.
 - On a device, a load that is noticed one step late may lose a batch.
+- A drained run took 66 to 100 s to stop when a head outlasted its majority. With a million values and 400 ms for each fsync, a handover took 130 to 160 s.
+- The leader once passed a wrong region's first delta, which could vouch for a wrong site elsewhere for S versions.
+- Accelerate's stateful loader with workers raises an error on two chained sets. A failed sample may keep a Trainer from ending with its `passes`, once a second phase has opened that set.
+- Seen once: `islice` took exactly all batches of a loader with workers, and the loop kept the gradients for a step on another set. The last batch was trained, and came again.
+- Seen once: a non-voter on slow disks had no restore after 60 s. `history` briefly listed one version fewer after a restripe, in two runs.
 
 ## The third audit, for release 0.2.0
 

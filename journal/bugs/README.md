@@ -242,6 +242,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`backup` and `export` never ended at a hub that was left out for its old cluster file](left-out-hub-hangs-backups.md)
 - [A region that a new run left out kept its power there](left-out-region-keeps-its-power.md)
 - [A new run silently started from an earlier run's weights](leftover-first-weights.md)
+- [Lightning never trains a last batch that is alone in its epoch (open)](lightning-leaves-the-last-batch.md)
 - [With two loaders, Lightning made unrecorded repeats, or left a done batch untrained](lightning-miscounts-two-loaders.md)
 - [A limit that outlasted its peers cut sound work](limit-outlasts-its-peers.md)
 - [A limited site's last steps counted in full (partly open)](limited-site-ends-last.md)

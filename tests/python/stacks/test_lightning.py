@@ -7,6 +7,7 @@ import lightning
 import pytest
 import torch
 from command import objects
+from known_bug import known_bug
 from lightning.pytorch.utilities import CombinedLoader
 from torch.utils.data import DataLoader
 
@@ -58,6 +59,18 @@ def test_the_ledger_has_just_what_was_trained(
     assert [*map(len, model.trained)] == distinct
     for number, trained in enumerate(model.trained):
         assert listed(plain_run, number, "samples") == trained
+
+
+def test_a_pass_ends_though_its_last_epoch_is_shorter_than_a_step(plain_run):
+    site = plain_run.join(headwater.join, model := Noting(), model.sgd)
+    sets = [site.batches(headwater.Data(name, 40), 4, per_step=2) for name in "ab"]
+    loaders = [DataLoader(range(40), batch_sampler=each) for each in sets]
+    limits = {"max_epochs": 3, "accumulate_grad_batches": 2, "limit_train_batches": 9}
+    lightning.Trainer(accelerator="cpu", **limits, **QUIET).fit(model, loaders)
+    site.leave()
+    assert listed(plain_run, 0, "samples").total() >= 36
+    with known_bug("Lightning makes no step on such an epoch's batches"):
+        assert [each["passes_done"] for each in objects("data", plain_run.folder)] == [1, 1]
 
 
 class Accumulating(Noting):
