@@ -364,7 +364,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A test's paused hub went on by itself](paused-hub-is-woken.md)
 - [Paying out a user's momentum lost applied work](pay-out-loses-work.md)
 - [No alert fired when all pods were pending](pending-pods-raise-no-alert.md)
-- [Each `site.batches(per_step=...)` on several ranks leaked a process group](per-step-batches-leak-a-group.md)
+- [Each `site.batches(per_step=...)` on several ranks leaked a process group (partly open)](per-step-batches-leak-a-group.md)
 - [A version that only a minority could rebuild was never stored](pin-is-never-stored.md)
 - [`pin` said "stored on a majority" of a version that one disk had](pin-is-on-one-disk.md)
 - [A recent version was deleted while its pin was on the way](pin-loses-race.md)
