@@ -26,7 +26,7 @@ def peak_mb() -> float:
 
 
 def model_for(version: headwater.HeldVersion) -> Any:
-    import headwater.pytorch.loading  # noqa: F401  Its first import isn't timed.
+    import headwater.pytorch.model.loading  # noqa: F401  Its first import isn't timed.
     import torch
 
     model = torch.nn.Module()

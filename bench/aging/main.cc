@@ -6,7 +6,7 @@
 
 #include "base/convert.h"
 #include "base/try.h"
-#include "cli/cluster_folder.h"
+#include "folder/cluster_folder.h"
 #include "headwater/site.h"
 #include "ledger/ledger.h"
 #include "ledger/parts.h"

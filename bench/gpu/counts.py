@@ -17,10 +17,10 @@ from unittest.mock import patch
 import headwater
 import torch
 from cost import SHAPES
-from headwater.pytorch import memory
-from headwater.pytorch.bus import Bus
-from headwater.pytorch.codec import Blocks
-from headwater.pytorch.device import DeviceWeights
+from headwater.pytorch.devices.bus import Bus
+from headwater.pytorch.devices.codec import Blocks
+from headwater.pytorch.devices.device import DeviceWeights
+from headwater.pytorch.steps import memory
 from local_run import LocalRun
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves

@@ -6,8 +6,8 @@ import time
 from collections.abc import Callable
 
 import torch
-from headwater.pytorch import passes
-from headwater.pytorch.codec import BLOCK_VALUES, Blocks
+from headwater.pytorch.devices import passes
+from headwater.pytorch.devices.codec import BLOCK_VALUES, Blocks
 from transformer import DEVICE, wait_for_device
 
 REPEATS = 10

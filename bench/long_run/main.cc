@@ -9,7 +9,7 @@
 #include "base/convert.h"
 #include "base/digest.h"
 #include "base/try.h"
-#include "cli/cluster_folder.h"
+#include "folder/cluster_folder.h"
 #include "headwater/site.h"
 #include "ledger/ledger.h"
 #include "proto/agreement.pb.h"

@@ -2,10 +2,11 @@
 
 import math
 
-import models
 import torch
-from models import Shape, linear, norm
 from torch import Tensor
+
+import models
+from models import Shape, linear, norm
 
 WIDTH = 64
 LAYERS = 2

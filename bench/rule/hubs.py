@@ -7,8 +7,9 @@ from pathlib import Path
 from typing import Any
 
 import torch
-from models import Shape
 from torch import Tensor
+
+from models import Shape
 
 LIBRARY = Path("build/bench/rule/librule_hubs.so")
 

@@ -8,10 +8,11 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 import experts
-import models
 import torch
-from models import Shape
 from torch import Generator, Tensor
+
+import models
+from models import Shape
 
 Weights = list[Tensor]
 TEXT_BYTES = 4_000_000

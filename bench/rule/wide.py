@@ -6,14 +6,15 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-import models
 import subwords
 import torch
 from hubs import LIBRARY, Hubs
 from jobs import Weights, random_weights, seeded
-from models import Shape
 from rounds import Rounds
 from torch import Tensor
+
+import models
+from models import Shape
 
 WEIGHT_DECAY = 0.1
 # The average spans a fixed share of the run so far, so that it lags quick and slow runs alike.

@@ -5,9 +5,9 @@ from dataclasses import KW_ONLY, dataclass, field
 from numbers import Integral, Real
 from typing import Any
 
-from headwater.content import digest_in_worker, digest_of_rows, sample_of_file
 from headwater.errors import HeadwaterError
-from headwater.likeness import NO_LIKENESS, Likeness
+from headwater.samples.content import digest_in_worker, digest_of_rows, sample_of_file
+from headwater.samples.likeness import NO_LIKENESS, Likeness
 from headwater.settings import FilePath
 
 

@@ -23,9 +23,9 @@ from headwater.data import Data, Default
 from headwater.errors import HeadwaterError, RefusedError
 from headwater.events import say
 from headwater.pytorch import TorchSite, join
-from headwater.pytorch.loaders import LeasedLoader
-from headwater.pytorch.reseeding import reseed_process, reshuffle
-from headwater.pytorch.schedules import AsBuilt
+from headwater.pytorch.feeding.loaders import LeasedLoader
+from headwater.pytorch.feeding.reseeding import reseed_process, reshuffle
+from headwater.pytorch.steps.schedules import AsBuilt
 from headwater.settings import read_state
 
 # The run's count of a finished job's steps may be a little short of its last step.

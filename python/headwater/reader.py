@@ -92,7 +92,7 @@ class HeldVersion:
 
         `local` names the model's parameters that the run doesn't have, as for `headwater.join`.
         """
-        from headwater.pytorch.loading import load_version
+        from headwater.pytorch.model.loading import load_version
 
         load_version(self, model, local)
 

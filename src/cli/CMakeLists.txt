@@ -1,4 +1,5 @@
-headwater_library(cli FOLDERS backups commands curves disks models serving LINK hw_hub hw_leader hw_stripe hw_store hw_reader hw_numeric nlohmann_json::nlohmann_json CLI11::CLI11)
+headwater_library(cli FOLDERS commands curves serving
+                  LINK hw_access hw_admin hw_backup hw_hub hw_models hw_offline CLI11::CLI11)
 
 # A new commit compiles only this file, and links only the command.
 set(commit ${CMAKE_CURRENT_BINARY_DIR}/commit.cc)

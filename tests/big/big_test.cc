@@ -7,8 +7,8 @@
 
 #include "base/convert.h"
 #include "base/digest.h"
-#include "cli/models/first_model.h"
-#include "cli/models/safetensors.h"
+#include "models/first_model.h"
+#include "models/safetensors.h"
 #include "net/channel.h"
 #include "net/credentials.h"
 #include "numeric/codec.h"

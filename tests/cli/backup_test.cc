@@ -1,4 +1,4 @@
-#include "cli/backups/backup.h"
+#include "backup/backup.h"
 
 #include <gtest/gtest.h>
 

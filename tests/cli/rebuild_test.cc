@@ -1,5 +1,5 @@
 // Rebuilding from disks whose contents are known.
-#include "cli/disks/rebuild.h"
+#include "offline/rebuild.h"
 
 #include "base/convert.h"
 #include "global/stripe/global_model.h"

@@ -7,8 +7,8 @@ from itertools import islice
 import pytest
 from command import call, objects, output, refusal
 from headwater import Data
-from headwater.samplers import Batches
-from headwater.supply import Supply
+from headwater.samples.samplers import Batches
+from headwater.samples.supply import Supply
 from local_run import LocalRun
 from tally import Tally
 

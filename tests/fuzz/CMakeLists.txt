@@ -11,6 +11,6 @@ foreach(source ${sources})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name} PRIVATE hw_store hw_leader hw_numeric)
 endforeach()
-target_link_libraries(backup_fuzzer PRIVATE hw_cli)
+target_link_libraries(backup_fuzzer PRIVATE hw_backup)
 
 headwater_test(frames LINK hw_net)

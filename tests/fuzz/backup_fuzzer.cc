@@ -1,6 +1,6 @@
 // Any bytes are a backup's record whose parts add up to its model, or are refused.
+#include "backup/backup.h"
 #include "base/check.h"
-#include "cli/backups/backup.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   using headwater::Backup;

@@ -1,1 +1,1 @@
-headwater_test(reader LINK hw_reader hw_admin)
+headwater_test(reader LINK hw_reader hw_reader_service)

@@ -24,10 +24,10 @@ from headwater.errors import HeadwaterError
 from headwater.megatron.layout import places_of
 from headwater.megatron.published import NoCounterpartError, config_of, publish
 from headwater.pytorch import TorchSite
-from headwater.pytorch.masters import Master
-from headwater.pytorch.schedules import Computed
-from headwater.pytorch.skips import follow_skips
-from headwater.pytorch.tensors import ROPE_TABLE
+from headwater.pytorch.model.masters import Master
+from headwater.pytorch.model.tensors import ROPE_TABLE
+from headwater.pytorch.steps.schedules import Computed
+from headwater.pytorch.steps.skips import follow_skips
 from headwater.records import Place
 from headwater.settings import FilePath
 

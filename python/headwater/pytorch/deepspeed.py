@@ -10,8 +10,8 @@ import torch.distributed as dist
 from torch import nn
 
 from headwater.errors import HeadwaterError
-from headwater.pytorch.masters import Master
-from headwater.pytorch.tensors import Inventory, Role, modules_of
+from headwater.pytorch.model.masters import Master
+from headwater.pytorch.model.tensors import Inventory, Role, modules_of
 from headwater.records import Place
 
 Found = Iterator[tuple[torch.Tensor, Master]]  # By the model's parameter.

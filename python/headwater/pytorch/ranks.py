@@ -11,9 +11,9 @@ import torch.distributed as dist
 from torch.distributed import distributed_c10d
 
 from headwater.errors import HeadwaterError
-from headwater.pytorch.edits import Change, Echo
+from headwater.pytorch.steps.edits import Change, Echo
 from headwater.records import Plan
-from headwater.supply import Broadcast, Numbers
+from headwater.samples.supply import Broadcast, Numbers
 
 VOTE_NUMBERS = 12
 # Ranks merge once all have a new model. One that got the last model late would wait for ever.

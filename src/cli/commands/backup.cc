@@ -6,13 +6,13 @@
 #include <cmath>
 #include <csignal>
 
+#include "admin/hub_finder.h"
+#include "admin/source_finder.h"
+#include "backup/capture.h"
+#include "backup/series.h"
 #include "base/convert.h"
 #include "base/try.h"
-#include "cli/backups/capture.h"
-#include "cli/backups/series.h"
 #include "cli/commands/commands.h"
-#include "cli/hub_finder.h"
-#include "cli/source_finder.h"
 #include "hub/reader_budget.h"
 
 namespace headwater {
@@ -217,7 +217,7 @@ void AddBackup(CommandLine& line) {
   auto [command, arguments] =
       line.Add("backup", RunBackup, "Save all that a new run needs to go on from a version",
                "my-run backups");
-  arguments.AddTo(command);
+  AddSourceOptions(command, arguments);
   command.Add("TARGET", &arguments.target, "A folder, or s3://BUCKET/PATH").Required();
   command.Add("--every", &arguments.every, "Go on making backups this far apart, as in 30m or 1h")
       .ShowAs("TIME")

@@ -3,9 +3,9 @@
 
 #include <thread>
 
+#include "admin/hub_finder.h"
 #include "base/try.h"
 #include "cli/commands/commands.h"
-#include "cli/hub_finder.h"
 
 namespace headwater {
 namespace {

@@ -4,13 +4,13 @@
 
 #include <algorithm>
 
+#include "admin/any_hub.h"
 #include "base/try.h"
-#include "cli/any_hub.h"
-#include "cli/cluster_folder.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/credentials.h"
-#include "cli/region_text.h"
 #include "config/config_edit.h"
+#include "folder/cluster_folder.h"
+#include "folder/region_text.h"
 #include "region/applicant.h"
 
 namespace headwater {

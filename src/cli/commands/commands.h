@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "cli/command_line.h"
+#include "cli/reader_options.h"
+#include "folder/region_text.h"
 
 namespace headwater {
 
@@ -35,29 +37,6 @@ void AddVerify(CommandLine& line);
 void AddRestripe(CommandLine& line);
 
 // Here and in each command's own arguments, empty means not given.
-
-// What every command has that talks to running hubs.
-struct ReaderArguments {
-  std::string dir;
-  std::string region;
-  std::string credential;
-  double timeout_s = 10;
-
-  // Returns --region.
-  Option AddTo(const Command& command) {
-    command.AddFolder(dir);
-    const Option only = command.Add("--region", &region, "Ask only this region's hub");
-    AddAccessTo(command);
-    return only;
-  }
-  void AddAccessTo(const Command& command) {
-    command.Add("--credentials", &credential, "The default is the strongest in DIR/credentials")
-        .ShowAs("FILE");
-    command.AddTimeout(timeout_s);
-  }
-};
-
-inline constexpr int kDefaultBasePort = 7400;
 
 // `headwater up` runs the two commands below.
 struct InitArguments {

@@ -6,9 +6,9 @@
 #include <algorithm>
 #include <thread>
 
+#include "admin/hub_finder.h"
 #include "base/try.h"
 #include "cli/commands/commands.h"
-#include "cli/hub_finder.h"
 #include "cli/output.h"
 #include "net/revocation_swap.h"
 #include "store/records.h"
@@ -288,23 +288,6 @@ std::string StateOf(const Identity& holder, const TlsContext& judge, const Path&
 }
 
 }  // namespace
-
-bool IsExposed(const Path& file) {
-  using std::filesystem::perms;
-  std::error_code error;
-  const perms granted = std::filesystem::status(file, error).permissions();
-  return !error && (granted & (perms::group_read | perms::others_read)) != perms::none;
-}
-
-void AdmitOnlyRegionsOf(const ClusterConfig& config, const TlsContext& tls,
-                        std::string_view except) {
-  std::set<std::string> listed;
-  for (const RegionConfig& region : config.regions) {
-    listed.insert(region.name);
-    if (region.removed && region.name != except) tls.RemoveRegion(region.name);
-  }
-  tls.ListRegions(std::move(listed));
-}
 
 Status CheckMayTakeCredentials(const ClusterFolder& cluster, const ClusterFolder& earlier) {
   if (cluster.config.run != earlier.config.run) {

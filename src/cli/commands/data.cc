@@ -2,8 +2,8 @@
 #include <charconv>
 #include <list>
 
+#include "admin/any_hub.h"
 #include "base/try.h"
-#include "cli/any_hub.h"
 #include "cli/commands/commands.h"
 #include "cli/data_report.h"
 #include "cli/output.h"
@@ -235,7 +235,7 @@ Status RunSkip(const Arguments& arguments) {
 
 void AddData(CommandLine& line) {
   const auto add_common = [](const Command& command, Arguments& arguments) {
-    arguments.AddTo(command);
+    AddReaderOptions(command, arguments);
     command.Add("--set", &arguments.set, "A data set's number or name");
     return std::pair(
         command.Add("--from", &arguments.first_version, "What went into versions from this one")

@@ -5,8 +5,8 @@
 #include <functional>
 #include <thread>
 
+#include "admin/any_hub.h"
 #include "base/try.h"
-#include "cli/any_hub.h"
 #include "cli/commands/commands.h"
 #include "cli/output.h"
 #include "client/reader/public_forms.h"
@@ -376,14 +376,14 @@ Status RunResume(const Arguments& arguments) {
 void AddDrain(CommandLine& line) {
   auto [drain, arguments] = line.Add(
       "drain", RunDrain, "Take no updates until `resume`, and wait until all are judged", "my-run");
-  arguments.AddTo(drain);
+  AddReaderOptions(drain, arguments);
   drain.Add("--wait-s", &arguments.wait_s, "How long to wait for the run to come to rest")
       .Between(0, 86'400)
       .ShowDefault();
 
   auto [resume, resumed] =
       line.Add("resume", RunResume, "Take updates again after a drain", "my-run");
-  resumed.AddTo(resume);
+  AddReaderOptions(resume, resumed);
 }
 
 }  // namespace headwater

@@ -1,13 +1,13 @@
 // `headwater export`.
 #include <fmt/format.h>
 
+#include "admin/hub_finder.h"
+#include "admin/source_finder.h"
 #include "base/convert.h"
 #include "base/try.h"
 #include "cli/commands/commands.h"
-#include "cli/hub_finder.h"
-#include "cli/models/first_model.h"
-#include "cli/models/safetensors.h"
-#include "cli/source_finder.h"
+#include "models/first_model.h"
+#include "models/safetensors.h"
 
 namespace headwater {
 namespace {
@@ -134,7 +134,7 @@ Status RunExport(const Arguments& arguments) {
 void AddExport(CommandLine& line) {
   auto [command, arguments] = line.Add(
       "export", RunExport, "Save the newest version as safetensors", "my-run model.safetensors");
-  arguments.AddTo(command);
+  AddSourceOptions(command, arguments);
   command
       .Add("OUT", &arguments.out,
            "A file, or a folder for `from_pretrained` if it exists or ends in /")

@@ -4,9 +4,9 @@
 #include <atomic>
 #include <thread>
 
+#include "admin/any_hub.h"
 #include "base/convert.h"
 #include "base/try.h"
-#include "cli/any_hub.h"
 #include "cli/commands/commands.h"
 #include "cli/output.h"
 
@@ -240,7 +240,7 @@ Status RunRestore(const Arguments& arguments) {
 std::pair<Command, Arguments&> AddChange(CommandLine& line, const char* name,
                                          Status (*run)(const Arguments&), const char* meaning) {
   auto [command, arguments] = line.Add(name, run, meaning, "my-run 32");
-  arguments.AddTo(command);
+  AddReaderOptions(command, arguments);
   command.Add("VERSION", &arguments.version, "Its number").Required();
   command.Add("--wait-s", &arguments.wait_s, "How long to wait for the hubs' disks").ShowDefault();
   return {command, arguments};
@@ -251,7 +251,7 @@ std::pair<Command, Arguments&> AddChange(CommandLine& line, const char* name,
 void AddHistory(CommandLine& line) {
   auto [history, arguments] =
       line.Add("history", RunHistory, "List the versions that are kept", "my-run");
-  arguments.AddTo(history);
+  AddReaderOptions(history, arguments);
   history.Add("--json", &arguments.json, "Print one line of JSON");
   AddChange(line, "pin", RunPin, "Keep a version until it is unpinned");
   AddChange(line, "unpin", RunUnpin, "Let a pinned version go");

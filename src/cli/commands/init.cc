@@ -1,18 +1,18 @@
 // `headwater init`.
 #include <fmt/format.h>
 
+#include "backup/first_backup.h"
+#include "backup/inheritance.h"
+#include "backup/series.h"
 #include "base/digest.h"
 #include "base/try.h"
-#include "cli/backups/first_backup.h"
-#include "cli/backups/inheritance.h"
-#include "cli/backups/series.h"
-#include "cli/cluster_folder.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/credentials.h"
-#include "cli/models/first_model.h"
-#include "cli/models/safetensors.h"
-#include "cli/region_text.h"
 #include "config/config_edit.h"
+#include "folder/cluster_folder.h"
+#include "folder/region_text.h"
+#include "models/first_model.h"
+#include "models/safetensors.h"
 #include "store/records.h"
 
 namespace headwater {

@@ -4,11 +4,11 @@
 #include <future>
 #include <regex>
 
+#include "admin/ledger_walk.h"
 #include "base/convert.h"
 #include "base/parallel.h"
 #include "base/try.h"
 #include "cli/commands/commands.h"
-#include "cli/ledger_walk.h"
 #include "cli/output.h"
 #include "client/reader/entry_json.h"
 #include "client/reader/public_forms.h"
@@ -224,7 +224,7 @@ void AddLedger(CommandLine& line) {
   constexpr double kMost = 1e18;
   auto [command, arguments] = line.Add(
       "ledger", RunLedger, "Show the versions and the deltas' verdicts", "my-run --follow");
-  const Option region = arguments.AddTo(command);
+  const Option region = AddReaderOptions(command, arguments);
   command.Add("--json", &arguments.json, "One object a line, for each entry");
   const Option follow =
       command.Add("--follow", &arguments.follow, "Go on with new entries as they come");

@@ -1,11 +1,11 @@
 // `headwater members`.
 #include <google/protobuf/util/time_util.h>
 
+#include "admin/any_hub.h"
+#include "admin/statement.h"
 #include "base/try.h"
-#include "cli/any_hub.h"
 #include "cli/commands/commands.h"
 #include "cli/output.h"
-#include "cli/statement.h"
 #include "cli/status_text.h"
 #include "client/reader/hub_channel.h"
 
@@ -74,7 +74,7 @@ void AddMembers(CommandLine& line) {
   auto [command, arguments] =
       line.Add("members", RunMembers, "Show each site's applied and refused tokens",
                "my-run --since 2027-03-01 --until 2027-04-01");
-  arguments.AddTo(command);
+  AddReaderOptions(command, arguments);
   command.Add("--json", &arguments.json, "One object a line, for each site");
   command.Add("--since", &arguments.since, "Count from this day in UTC, or RFC 3339 time")
       .ShowAs("TIME");

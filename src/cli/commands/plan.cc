@@ -2,10 +2,10 @@
 #include <array>
 
 #include "base/try.h"
-#include "cli/cluster_folder.h"
 #include "cli/commands/commands.h"
 #include "cli/output.h"
 #include "cli/sizing.h"
+#include "folder/cluster_folder.h"
 #include "region/applicant.h"
 
 namespace headwater {

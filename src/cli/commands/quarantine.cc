@@ -3,8 +3,8 @@
 
 #include <fmt/format.h>
 
+#include "admin/any_hub.h"
 #include "base/try.h"
-#include "cli/any_hub.h"
 #include "cli/commands/commands.h"
 #include "cli/output.h"
 #include "ledger/manifest_bytes.h"

@@ -9,22 +9,22 @@
 
 #include <mutex>
 
+#include "backup/first_backup.h"
+#include "backup/model_files.h"
 #include "base/digest.h"
 #include "base/try.h"
-#include "cli/backups/first_backup.h"
-#include "cli/backups/model_files.h"
-#include "cli/cluster_folder.h"
 #include "cli/commands/commands.h"
-#include "cli/disks/kept_text.h"
-#include "cli/models/first_model.h"
 #include "cli/serving/bystander.h"
-#include "cli/serving/credential_keeper.h"
 #include "cli/serving/farewell.h"
 #include "cli/serving/signals.h"
 #include "cli/sizing.h"
+#include "folder/cluster_folder.h"
+#include "folder/kept_text.h"
+#include "hub/access/credential_keeper.h"
 #include "hub/background_log.h"
 #include "hub/hub.h"
 #include "hub/machine_memory.h"
+#include "models/first_model.h"
 #include "store/store.h"
 
 namespace headwater {

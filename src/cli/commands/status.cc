@@ -3,9 +3,9 @@
 
 #include <thread>
 
+#include "admin/hub_finder.h"
 #include "base/try.h"
 #include "cli/commands/commands.h"
-#include "cli/hub_finder.h"
 #include "cli/output.h"
 #include "cli/status_text.h"
 #include "monitor/files_in_force.h"
@@ -76,7 +76,7 @@ Status RunStatus(const Arguments& arguments) {
 void AddStatus(CommandLine& line) {
   auto [command, arguments] = line.Add(
       "status", RunStatus, "Say whether the model advances, and if not, why", "my-run --watch");
-  arguments.AddTo(command);
+  AddReaderOptions(command, arguments);
   command.Add("--json", &arguments.json, "One object a line, for each hub");
   command.Add("--watch", &arguments.follow, "Again every second");
 }

@@ -1,10 +1,10 @@
 // `headwater tensorboard`.
 #include <fmt/format.h>
 
+#include "admin/ledger_walk.h"
 #include "base/try.h"
 #include "cli/commands/commands.h"
 #include "cli/curves/event_file.h"
-#include "cli/ledger_walk.h"
 
 namespace headwater {
 namespace {
@@ -101,7 +101,7 @@ Status RunTensorBoard(const Arguments& arguments) {
 void AddTensorBoard(CommandLine& line) {
   auto [command, arguments] = line.Add("tensorboard", RunTensorBoard,
                                        "Write the run's curves for TensorBoard", "my-run curves");
-  arguments.AddTo(command);
+  AddReaderOptions(command, arguments);
   command.Add("OUT", &arguments.out, "A folder, which gets by-step and by-token").Required();
   command.Add("--follow", &arguments.follow, "Go on with new versions as they come");
 }

@@ -9,9 +9,9 @@
 
 #include "base/layout.h"
 #include "base/try.h"
-#include "cli/cluster_folder.h"
 #include "cli/commands/commands.h"
 #include "cli/serving/signals.h"
+#include "folder/cluster_folder.h"
 
 namespace headwater {
 namespace {

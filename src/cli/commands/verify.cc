@@ -1,10 +1,10 @@
 // `headwater verify`.
 #include "base/try.h"
 #include "cli/commands/commands.h"
-#include "cli/disks/kept_text.h"
-#include "cli/disks/rebuild.h"
-#include "cli/models/safetensors.h"
 #include "cli/output.h"
+#include "folder/kept_text.h"
+#include "models/safetensors.h"
+#include "offline/rebuild.h"
 #include "store/machine_disk.h"
 
 namespace headwater {

@@ -1,9 +1,9 @@
 // `headwater promote` and `demote`.
 #include <fmt/format.h>
 
+#include "admin/any_hub.h"
 #include "base/printable.h"
 #include "base/try.h"
-#include "cli/any_hub.h"
 #include "cli/commands/commands.h"
 #include "config/voter_change.h"
 
@@ -88,7 +88,7 @@ void AddChange(CommandLine& line, const char* name, Status (*run)(const Argument
   auto [command, arguments] = line.Add(name, run, meaning, "my-run --region south");
   command.AddFolder(arguments.dir);
   command.Add("--region", &arguments.region, "The region").Required();
-  arguments.AddAccessTo(command);
+  AddAccessOptions(command, arguments);
   command.Add("--wait-s", &arguments.wait_s, "How long to wait for hubs to catch up").ShowDefault();
 }
 

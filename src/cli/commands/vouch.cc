@@ -1,9 +1,9 @@
 // `headwater vouch`.
 #include <fmt/format.h>
 
+#include "admin/hub_finder.h"
 #include "base/try.h"
 #include "cli/commands/commands.h"
-#include "cli/hub_finder.h"
 
 namespace headwater {
 namespace {
@@ -35,7 +35,7 @@ void AddVouch(CommandLine& line) {
   auto [vouch, arguments] =
       line.Add("vouch", RunVouch, "Tell a rebooted replica that its disk is no old copy",
                "my-run --region north");
-  arguments.AddTo(vouch).Required();
+  AddReaderOptions(vouch, arguments).Required();
 }
 
 }  // namespace headwater

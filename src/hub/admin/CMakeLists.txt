@@ -1,1 +1,1 @@
-headwater_library(admin LINK hw_base hw_net hw_monitor)
+headwater_library(reader_service LINK hw_base hw_net hw_monitor)

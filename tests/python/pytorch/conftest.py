@@ -10,5 +10,5 @@ def device(request, monkeypatch):
     if request.param != "cpu-as-device":
         return request.param
     # The CUDA path's own operations, on host memory. It can't show that streams are in order.
-    monkeypatch.setattr("headwater.pytorch.memory._is_on_device", lambda tensor: True)
+    monkeypatch.setattr("headwater.pytorch.steps.memory._is_on_device", lambda tensor: True)
     return "cpu"

@@ -10,8 +10,8 @@ import headwater
 import pyarrow
 import torch
 from datasets.utils.file_utils import FilesIterable
-from headwater.pytorch.loaders import LeasedLoader
-from headwater.pytorch.stream_files import StreamFiles
+from headwater.pytorch.feeding.loaders import LeasedLoader
+from headwater.pytorch.feeding.stream_files import StreamFiles
 
 FILES = 12
 # Each gives a file's path at the first site or at the second.

@@ -165,7 +165,7 @@ class Trainer:
         if is_first:
             for key, each in self.trained.items():
                 local(each).copy_(self.noise(key, 0))
-        with patch("headwater.pytorch.memory._is_on_device", lambda _: on_device):
+        with patch("headwater.pytorch.steps.memory._is_on_device", lambda _: on_device):
             self.site = headwater.join(model, self.optimizer, name=name, **hub, **options, **more)
 
     def noise(self, key, seed):

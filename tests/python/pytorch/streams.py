@@ -3,7 +3,7 @@
 import datasets
 from accelerate import Accelerator
 from datasets.distributed import split_dataset_by_node
-from headwater.pytorch.reseeding import reshuffle
+from headwater.pytorch.feeding.reseeding import reshuffle
 from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
 
 

@@ -3,8 +3,8 @@
 import pytest
 import torch
 from headwater import _native
-from headwater.pytorch import passes
-from headwater.pytorch.codec import Blocks, decode, encode
+from headwater.pytorch.devices import passes
+from headwater.pytorch.devices.codec import Blocks, decode, encode
 from loops import BEST_DEVICE
 
 LARGEST = torch.finfo(torch.float32).max

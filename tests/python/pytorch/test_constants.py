@@ -5,7 +5,7 @@ from itertools import permutations
 import headwater
 import pytest
 import torch
-from headwater.pytorch.tensors import PARAMETER_TYPES
+from headwater.pytorch.model.tensors import PARAMETER_TYPES
 from known_bug import known_bug
 from local_run import LocalRun
 from loops import RATE, Climber, assert_climbed, first_weights, make_model
@@ -83,7 +83,7 @@ def test_another_rope_is_refused_but_not_another_context_or_type(run, form):
 
 def test_another_rope_is_refused_by_a_run_of_release_0_3(run, monkeypatch):
     with monkeypatch.context() as release:
-        release.setattr("headwater.pytorch.constants._beginning_of", lambda _: [])
+        release.setattr("headwater.pytorch.model.constants._beginning_of", lambda _: [])
         Climber(run, with_rope("frequencies", 5e5)).finish()
     with (
         known_bug("that run has no fingerprint of a table's beginning", pytest.fail.Exception),

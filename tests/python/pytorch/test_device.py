@@ -5,9 +5,9 @@ import time
 import headwater
 import pytest
 import torch
-from headwater.pytorch import device as device_module
-from headwater.pytorch import passes
-from headwater.pytorch.bus import Bus
+from headwater.pytorch.devices import device as device_module
+from headwater.pytorch.devices import passes
+from headwater.pytorch.devices.bus import Bus
 from headwater.records import Plan
 from local_run import PATIENCE_S, LocalRun, output_of, step_until
 from loops import BEST_DEVICE, RATE, Climber, assert_climbed, exported, first_weights, make_model
@@ -25,7 +25,7 @@ def marked_tensors_are_on_the_device(monkeypatch):
     monkeypatch.setattr(device_module, "PLAIN_CHUNK_BLOCKS", 300)
     monkeypatch.setattr(device_module, "FUSED_CHUNK_BLOCKS", 500)
     monkeypatch.setattr(
-        "headwater.pytorch.memory._is_on_device",
+        "headwater.pytorch.steps.memory._is_on_device",
         lambda tensor: tensor.is_cuda or hasattr(tensor.untyped_storage(), "is_marked"),
     )
 

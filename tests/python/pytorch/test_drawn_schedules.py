@@ -8,7 +8,7 @@ import headwater
 import pytest
 import torch
 from headwater.clock import Clock, Lead, Reading, step_at
-from headwater.pytorch.following import Following
+from headwater.pytorch.steps.following import Following
 from known_bug import known_bug
 from local_run import PATIENCE_S, step_until
 from loops import Climber

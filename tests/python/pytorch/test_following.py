@@ -8,10 +8,10 @@ import headwater
 import pytest
 import torch
 import torch.distributed as dist
-from headwater.pytorch.constants import Constants
-from headwater.pytorch.optimizers import Optimizers
+from headwater.pytorch.model.constants import Constants
+from headwater.pytorch.model.tensors import Inventory
 from headwater.pytorch.ranks import Ranks
-from headwater.pytorch.tensors import Inventory
+from headwater.pytorch.steps.optimizers import Optimizers
 from local_run import headwater_command, step_until
 from loops import RATE, Climber, assert_climbed, first_weights, make_model
 from torch import nn, optim

@@ -13,7 +13,7 @@ from test_trainer import LENGTH, Job
 
 PACKS_LARGE_FILES = """
 import datasets
-from headwater.pytorch.stream_files import StreamFiles
+from headwater.pytorch.feeding.stream_files import StreamFiles
 
 def rows_in(files):
     yield from ({"row": row} for _ in files for row in range(4210))
@@ -29,8 +29,8 @@ print("lost", len([*stream]) - len([*files.file(0), *files.file(1)]))
 
 SMALL_FILES = """
 import contextlib, datasets, headwater, torch
-from headwater.pytorch.loaders import LeasedLoader
-from headwater.pytorch.stream_files import StreamFiles
+from headwater.pytorch.feeding.loaders import LeasedLoader
+from headwater.pytorch.feeding.stream_files import StreamFiles
 
 def stream_of(names):
     rows_in = lambda files, rows: ({"row": row} for row in rows)
@@ -56,7 +56,7 @@ with headwater.join(torch.nn.Linear(2, 2)) as site, contextlib.ExitStack() as un
 """
 PLAIN_LOADER = """
 import contextlib, headwater, torch
-from headwater.pytorch.loaders import LeasedLoader
+from headwater.pytorch.feeding.loaders import LeasedLoader
 
 torch.distributed.init_process_group("gloo")
 torch.manual_seed(0)

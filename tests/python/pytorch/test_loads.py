@@ -9,7 +9,7 @@ import headwater
 import pytest
 import torch
 from backups import ShapedRun
-from headwater.pytorch.samples import spread_over
+from headwater.pytorch.model.sampled import spread_over
 from known_bug import known_bug
 from local_run import LocalRun, step_until
 from loops import RATE, Climber, assert_climbed, exported, first_weights, make_model

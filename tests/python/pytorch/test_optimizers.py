@@ -7,9 +7,9 @@ from unittest.mock import MagicMock
 import headwater
 import pytest
 import torch
-from headwater.pytorch.optimizers import Optimizers
-from headwater.pytorch.skips import follow_skips
-from headwater.pytorch.tensors import Inventory
+from headwater.pytorch.model.tensors import Inventory
+from headwater.pytorch.steps.optimizers import Optimizers
+from headwater.pytorch.steps.skips import follow_skips
 from known_bug import known_bug
 from local_run import PATIENCE_S, step_until
 from loops import RATE, Climber, assert_climbed, first_weights, make_model

@@ -4,7 +4,7 @@ import headwater
 import numpy as np
 import pytest
 import torch
-from headwater.pytorch.selections import Selection
+from headwater.pytorch.model.selections import Selection
 from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun, step_until
 from loops import EXACT

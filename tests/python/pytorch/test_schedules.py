@@ -13,7 +13,7 @@ from accelerate import Accelerator
 from accelerate.utils.deepspeed import DeepSpeedSchedulerWrapper
 from backups import ShapedRun, back_up
 from headwater.clock import Lead
-from headwater.pytorch.schedules import Schedulers, schedule_of
+from headwater.pytorch.steps.schedules import Schedulers, schedule_of
 from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun, headwater_command, step_until
 from loops import RATE, Climber

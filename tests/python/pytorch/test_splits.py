@@ -9,7 +9,7 @@ import pytest
 import torch
 import torch.distributed as dist
 from headwater import Place
-from headwater.pytorch.places import piece_of
+from headwater.pytorch.model.places import piece_of
 from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun, output_of
 from loops import EXACT

@@ -5,8 +5,8 @@ from unittest.mock import Mock
 import headwater
 import pytest
 import torch
-from headwater.pytorch.optimizers import Optimizers
-from headwater.pytorch.tensors import Inventory
+from headwater.pytorch.model.tensors import Inventory
+from headwater.pytorch.steps.optimizers import Optimizers
 from known_bug import known_bug
 from local_run import LocalRun, step_until
 from loops import RATE, Climber, first_weights, make_model

@@ -23,7 +23,7 @@ from unittest.mock import patch
 import headwater
 import torch
 import torch.distributed as dist
-from headwater.pytorch.decay import Decay
+from headwater.pytorch.steps.decay import Decay
 from local_run import PATIENCE_S, ROOT, LocalRun, output_of
 from loops import EXACT
 from safetensors.torch import save_file
@@ -168,7 +168,9 @@ def try_runs(cases):
     """Those that the command line names. Each is the arguments of `try_run`."""
     for name in sys.argv[1:]:
         # The CUDA path's own operations, on host memory.
-        with patch("headwater.pytorch.memory._is_on_device", return_value=name.endswith(ON_DEVICE)):
+        with patch(
+            "headwater.pytorch.steps.memory._is_on_device", return_value=name.endswith(ON_DEVICE)
+        ):
             errors = try_run(*cases[name.removesuffix(ON_DEVICE)])
         if dist.get_rank() == 0:
             print("passed", name, json.dumps(errors), flush=True)

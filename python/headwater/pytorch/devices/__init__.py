@@ -1,0 +1,1 @@
+"""Seals and merges on an accelerator, without a wait for it."""

@@ -1,0 +1,1 @@
+"""Makes PyTorch's data loaders take their samples from the run."""

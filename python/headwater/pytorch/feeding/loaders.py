@@ -1,0 +1,312 @@
+"""Makes a data loader that the Trainer has built take its samples from the run."""
+
+import dataclasses
+import logging
+import time
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, closing, contextmanager, nullcontext
+from copy import copy
+from itertools import cycle, islice
+from typing import Any
+
+from torch.utils.data import BatchSampler, IterableDataset, SequentialSampler
+
+from headwater.data import Data
+from headwater.errors import HeadwaterError, RefusedError
+from headwater.events import say
+from headwater.pytorch.feeding.chunks import rows_of
+from headwater.pytorch.feeding.stream_files import StreamFiles
+from headwater.pytorch.site import TorchSite
+from headwater.samples.content import Content, digest_in_worker, digest_of_rows
+from headwater.samples.files import Files
+from headwater.samples.likeness import Likeness
+from headwater.samples.supply import ENDING_POLL_S, Outlook, Supply
+
+# A site that stops in the middle of a file leaves all of it to be trained again.
+FEWEST_FILES = 32
+TURN_OFF = "pass data=False to HeadwaterCallback"
+
+
+class Feed:
+    """Stands in for a loader's sampler, or for its stream. Only the training loop gets the run's
+    samples from it. Any other reader, such as a callback that shows a batch, gets the original's.
+
+    `count` gives the things that the supply counts in so many of the loop's batches. `reserve`
+    tries to set some aside for the next reading.
+    """
+
+    def __init__(
+        self,
+        original: Any,
+        supply: Supply,
+        read: Callable[[], Iterator[Any]],
+        count: Callable[[int], int],
+        reserve: Callable[[], object],
+    ) -> None:
+        self._original, self.supply = original, supply
+        self._read, self._count, self._reserve = read, count, reserve
+        self._received_at: int | None = None  # The site's steps then.
+        self._is_for_step = self._has_begun = self._was_read = self.has_one_iterator = False
+
+    def __iter__(self) -> Iterator[Any]:
+        if self.has_one_iterator and self._has_begun and not self._is_for_step:
+            raise HeadwaterError(
+                "a second reader of a loader with persistent workers would take over the training "
+                f"loop's batches; give it a loader of its own, or {TURN_OFF}"
+            )
+        self._was_read |= self._is_for_step
+        return self._read() if self._is_for_step else iter(self._original)
+
+    def begin_epoch(self) -> None:
+        """A plain DataLoader begins to read when its iterator is made, before the first step."""
+        self._is_for_step = self._has_begun = True
+
+    @contextmanager
+    def for_step(self) -> Iterator[None]:
+        if self._received_at == self.supply.site._steps:  # No step has followed those batches.
+            self.supply.on_skipped_step()
+        self._is_for_step = self._has_begun = True
+        try:
+            yield
+        finally:
+            self._is_for_step = False
+
+    def receive(self, batches: int) -> None:
+        if batches and not self._was_read:
+            raise HeadwaterError(f"the Trainer's batches don't come from its loader; {TURN_OFF}")
+        self._received_at = self.supply.site._steps
+        self.supply.receive_next(self._count(batches))
+
+    def look(self) -> Outlook:
+        if self._reserve():
+            return Outlook.READY
+        return Outlook.DONE if self.supply.is_over else Outlook.ENDING
+
+
+class RowFeed(Feed):
+    def __len__(self) -> int:
+        return len(self._original)
+
+
+class FileFeed(Feed, IterableDataset[Any]):
+    """Accelerate reads a batch ahead, so a row counts only once the loop has it."""
+
+
+class LeasedLoader:
+    """Every rank makes one. `data` describes the loader's rows or files, in place of a digest.
+
+    The Trainer makes no step with fewer than `per_step` batches, unless it has planned for that. So
+    data with a last pass comes in whole steps, of which the last are filled with repeats.
+    """
+
+    def __init__(
+        self, site: TorchSite, loader: Any, data: Data | None, undo: ExitStack, per_step: int = 1
+    ) -> None:
+        self._site, self._undo, self._outer = site, undo, loader
+        self._passes = (data and data.passes) or 0
+        self.has_end = self._passes > 0
+        self.is_over = False  # The run has made those passes.
+        self.together = per_step if self.has_end else 1  # Of the loop's batches.
+        self._batches: Iterator[Any] | None = None  # This epoch's, if the data has an end.
+        self._loader = getattr(loader, "base_dataloader", loader)
+        self._is_prepared = self._loader is not loader
+        # Accelerate then reads on the first rank, and sends the others their batches.
+        self._alone = type(loader).__name__ == "DataLoaderDispatcher"
+        self._dispatched = site._ranks.count if self._alone and not loader.split_batches else 1
+        self._feed: Feed | None = None
+        is_stream = isinstance(getattr(self._loader, "dataset", None), IterableDataset)
+        try:
+            found: Data | str = self._files(data) if is_stream else self._rows(data)
+        except HeadwaterError as error:
+            found = str(error)
+        of_ranks = site._ranks.gather(found)
+        if self._alone:
+            found = of_ranks[0]
+        elif any(each != found for each in of_ranks):
+            found = "this site's ranks have different data"
+        self.is_leased = isinstance(found, Data)
+        if isinstance(found, Data):
+            if site._rank == 0 or not self._alone:
+                (self._lease_files if is_stream else self._lease_rows)(found)
+        elif data:
+            raise HeadwaterError(f"the run can't hand out {data.name!r}: {found}")
+        elif site._rank == 0:
+            line = "the run can't hand out this data, so members that share it may repeat samples"
+            say(logging.WARNING, f"{line}: {found}")
+
+    @property
+    def has_more(self) -> bool:
+        """As the loader last heard. Only the first rank knows."""
+        return bool(self._feed and not self._feed.supply.has_run_out)
+
+    def begin_epoch(self) -> None:
+        self._batches = None
+        if self._feed:
+            self._feed.begin_epoch()
+
+    def read_step(self, read: Callable[..., Any], *given: Any, **named: Any) -> object:
+        """Calls `read`, which takes an iterator first, and gives one step's batches first."""
+        with self._feed.for_step() if self._feed else nullcontext():
+            if self.has_end:
+                found = self._read_until_end(read, *given, **named)
+            else:
+                found = read(*given, **named)
+            if self._feed:
+                self._feed.receive(len(found[0]))
+            return found
+
+    def _read_until_end(
+        self, read: Callable[..., Any], batches: Iterator[Any], *given: object, **named: object
+    ) -> Any:
+        """A loader ends when no sample is free, but other sites may yet give some back."""
+        if self._has_made_passes() or (self._batches is None and not self._wait_for_samples()):
+            return [], None
+        self._batches = batches if self._batches is None else self._batches
+        while not (found := read(self._batches, *given, **named))[0] and self._wait_for_samples():
+            self._batches = iter(self._outer)
+        if len(found[0]) % self.together:
+            raise HeadwaterError(
+                f"a step has {len(found[0])} batches, and not {self.together}, so the job can't "
+                "end with the data's last pass. Give the data no passes="
+            )
+        return found
+
+    def _has_made_passes(self) -> bool:
+        """The run's samples go on if another site has asked for more, as a second phase may."""
+        done = self._feed.supply.passes_done[0] if self._feed else 0
+        self.is_over = self._site._ranks.most(done) >= self._passes
+        return self.is_over
+
+    def _wait_for_samples(self) -> bool:
+        """Whether any have come. Every rank takes part, to hand in the site's last steps."""
+        site, feed, has_waited = self._site, self._feed, False
+        while (outlook := site._ranks.most(feed.look() if feed else 0)) == Outlook.ENDING:
+            site._idle()
+            time.sleep(ENDING_POLL_S)
+            has_waited = True
+        self.is_over = outlook == Outlook.DONE or self._has_made_passes()
+        if has_waited and not self.is_over:
+            site._after_wait()
+        return not self.is_over
+
+    @property
+    def _batcher(self) -> Any:
+        """With several ranks, each makes all ranks' batches, and Accelerate then picks its own."""
+        outer = getattr(self._loader, "batch_sampler", None)
+        is_split = type(outer).__name__ == "BatchSamplerShard"
+        return self._loader.batch_sampler.batch_sampler if is_split else outer
+
+    def _rows(self, given: Data | None) -> Data:
+        sampler: Any = (
+            self._batcher.sampler if type(self._batcher) is BatchSampler else self._batcher
+        )
+        is_random = type(sampler).__name__ in ("RandomSampler", "SeedableRandomSampler")
+        is_plain = not sampler.replacement if is_random else type(sampler) is SequentialSampler
+        if not is_plain or len(sampler) != len(rows := self._loader.dataset):
+            picker = self._loader if sampler is None else sampler
+            raise HeadwaterError(f"its {type(picker).__name__} picks the rows by itself")
+        if self._site._ranks.count > 1 and not self._is_prepared:
+            raise HeadwaterError("Accelerate doesn't split its loader among the ranks")
+        if not getattr(self._loader, "in_order", True):
+            raise HeadwaterError("dataloader_in_order is off")
+        if given and given.size != len(rows):
+            raise HeadwaterError(f"the training set has {len(rows)} rows, not {given.size}")
+        return given or _endless(len(rows), self._digest(), block=1 if is_random else len(rows))
+
+    def _digest(self) -> Content:
+        loader, rows = self._loader, self._loader.dataset
+        if not loader.num_workers:
+            return digest_of_rows(rows.__getitem__, len(rows))
+        names = "worker_init_fn", "multiprocessing_context"
+        return digest_in_worker(rows, **{name: getattr(loader, name) for name in names})
+
+    def _lease_rows(self, data: Data) -> None:
+        outer = self._loader.batch_sampler
+        ranks = 1 if outer is self._batcher or outer.split_batches else outer.num_processes
+        size = self._batcher.batch_size * ranks * self._dispatched * self.together
+        supply = Supply(self._site, data, size, least=size, alone=self._alone)
+
+        def indices() -> Iterator[int]:
+            if len(self._loader.dataset) != data.size:
+                raise HeadwaterError(f"the training set has changed its length; {TURN_OFF}")
+            for ready in supply.ahead:  # Such as those that the last epoch's loader had taken.
+                yield from ready.indices.tolist()
+            while taken := supply.take(may_wait=False):
+                yield from taken.indices.tolist()
+
+        def reserve() -> object:
+            return supply.ahead or supply.take(may_wait=False)
+
+        sampler, together = self._batcher.sampler, self.together
+        self._feed = RowFeed(sampler, supply, indices, lambda count: count // together, reserve)
+        self._feed.has_one_iterator = self._loader.persistent_workers
+        self._replace(self._batcher, sampler=self._feed)
+
+    def _files(self, given: Data | None) -> Data:
+        files = StreamFiles(self._loader.dataset)
+        if self._site._ranks.count > 1 and not self._alone:
+            raise HeadwaterError("dispatch_batches is off")
+        if self._site._ranks.count > 1 and not self._loader.batch_size:
+            raise HeadwaterError("the stream makes its own batches, and each file's last is short")
+        if given and given.size != files.count:
+            raise HeadwaterError(f"the stream has {files.count} files, not {given.size}")
+        if given and given.likeness.outline:
+            data = given
+        elif given:
+            outline = given.content or given.name.encode(errors="replace")
+            numbering = files.numbering(in_worker=self._loader.num_workers > 0)
+            data = dataclasses.replace(given, likeness=Likeness(outline, numbering))
+        elif files.count < FEWEST_FILES:
+            raise HeadwaterError(f"the stream has fewer than {FEWEST_FILES} files")
+        else:
+            data = _endless(files.count, files.content())
+        try:
+            files.check_tails(may_read=not given)
+        except HeadwaterError:
+            if self._site._rank or not self._is_of_format_4(data):
+                raise
+        return data
+
+    def _is_of_format_4(self, data: Data) -> bool:
+        """The run goes on handing such a set out, or its done files would be trained again."""
+        try:
+            with closing(Supply(self._site, data, 1, alone=True, only_if_known=True)) as supply:
+                return not supply.has_likeness
+        except RefusedError:
+            return False
+
+    def _lease_files(self, data: Data) -> None:
+        stream, workers = self._loader.dataset, self._loader.num_workers
+        source = StreamFiles(stream)
+
+        def read(index: int) -> Iterable[object]:
+            # A set that was stored in format 4 has no likeness, and counts the files as shuffled.
+            file = source.file(source.order[index] if files.has_likeness else index)
+            file.set_epoch(self._site.seed + self._site.progress.steps)  # For its shuffle buffer.
+            return rows_of(file, in_worker=workers > 0)
+
+        size = (self._loader.batch_size or 1) * self._dispatched
+        whole = size * self.together if self.has_end else 1
+        files = Files(self._site, data, read, whole, at_once=max(workers, 1), alone=True)
+
+        def rows() -> Iterator[object]:
+            files.return_rows_ahead()  # The last epoch's loader had them ready.
+            while len(taken := files.take_rows()) == whole:
+                yield from taken
+            yield from [*taken, *map(copy, islice(cycle(taken), whole - len(taken)))]
+
+        def reserve() -> object:
+            files.return_rows_ahead()
+            return files.take_rows()
+
+        self._feed = FileFeed(stream, files, rows, lambda count: count * size, reserve)
+        self._replace(self._loader, dataset=self._feed, num_workers=0)
+
+    def _replace(self, holder: object, **attributes: object) -> None:
+        """A DataLoader refuses a plain assignment."""
+        self._undo.callback(vars(holder).update, {key: vars(holder)[key] for key in attributes})
+        vars(holder).update(attributes)
+
+
+def _endless(size: int, content: Content, block: int = 1) -> Data:
+    return Data("train", size, content=content[0], likeness=content[1], passes=None, block=block)

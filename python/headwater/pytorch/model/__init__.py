@@ -1,0 +1,1 @@
+"""Which tensors a model has, what the run calls them, and which rank holds them."""

@@ -1,0 +1,1 @@
+"""What a loop's optimizers, schedules and edits do to the weights."""

@@ -1,0 +1,138 @@
+"""The library's copy of the weights, and how it is kept in line with the model.
+
+The copy is taken only after a step or an edit that all ranks have agreed to keep, and the library
+reads nothing else. So whatever else happens to the model, the work so far is safe, and can be put
+back.
+"""
+
+import torch
+
+from headwater import _native
+from headwater.errors import HeadwaterError
+from headwater.pytorch.devices.device import DeviceWeights
+from headwater.pytorch.model.holdings import Holding
+from headwater.pytorch.model.sampled import plain
+from headwater.pytorch.model.tensors import ModelTensor, Role
+
+
+def _is_on_device(tensor: torch.Tensor) -> bool:
+    return tensor.is_cuda
+
+
+def _can_hold(dtype: torch.dtype, tensor: torch.Tensor) -> bool:
+    """A type of floats may round them, but not to infinity."""
+    values = plain(tensor)
+    if dtype.is_floating_point:
+        return torch.equal(values.to(dtype).double().isfinite(), values.double().isfinite())
+    return torch.equal(values.to(dtype).to(values.dtype), values)
+
+
+class Slot:
+    """This rank's part of one tensor. `kept` is its copy, and `host` what the library works on."""
+
+    def __init__(self, holding: Holding, is_on_device: bool) -> None:
+        self.holding = holding
+        self.is_buffer = holding.tensor.role is not Role.PARAMETER
+        device = holding.local.device if is_on_device else "cpu"
+        self.kept = self.host = holding.read().to(device, holding.tensor.sent_type[0], copy=True)
+        if is_on_device:
+            self.host = self.kept.to("cpu", copy=True)
+
+    def pull(self) -> None:
+        self.kept.copy_(self.holding.read())
+
+    def push(self) -> None:
+        if self.is_buffer:
+            self.holding.tensor.make_writable()
+        self.holding.write(self.kept)
+
+
+class Memory:
+    def __init__(self, holdings: list[Holding]) -> None:
+        devices = {holding.local.device for holding in holdings if _is_on_device(holding.local)}
+        if len(devices) > 1:
+            raise HeadwaterError("the model is on several devices; use one process for each")
+        # Parameters that are offloaded stay on the host, wherever the buffers are.
+        trained = (each.local for each in holdings if each.tensor.role is Role.PARAMETER)
+        self.device = devices.pop() if any(map(_is_on_device, trained)) else None
+        self.on_device = self.device and DeviceWeights(holdings, self.device)  # Its parameters.
+        self._holdings = holdings
+        self.slots = [
+            Slot(each, bool(self.device))
+            for each in holdings
+            if not self.on_device or each.tensor.role is not Role.PARAMETER
+        ]
+        self._forms = [
+            (x, x.value.shape, x.value.dtype, x.sent_type[0])
+            for x in (each.tensor for each in holdings)
+        ]
+
+    def add_to(self, native: _native.Site) -> None:
+        hosts = {slot.holding: slot.host for slot in self.slots}
+        for holding in self._holdings:
+            spec, host = holding.spec, hosts.get(holding)
+            values: object = holding.mine.count
+            if host is not None:
+                values = host.view(torch.uint8) if len(host) else torch.empty(0, device="cpu")
+            whole = spec.name, spec.shape, spec.role is not Role.PARAMETER, spec.aliases
+            part = values, holding.mine.skipped, holding.tensor.sent_type[1], spec.kind
+            native.add(*whole, *part, holding.piece.ranges)
+        if self.on_device:
+            native.set_device(self.on_device)
+
+    def hand_over(self) -> None:
+        """Comes before the library reads its copy. Only the host can code buffers."""
+        for slot in self.slots if self.device else ():
+            slot.host.copy_(slot.kept)
+
+    def take(self, is_merge: bool = False) -> None:
+        """Overwrites the model with what the library has written. A merge writes no buffer."""
+        for slot in self.slots:
+            if is_merge and slot.is_buffer:
+                continue
+            if self.device:
+                slot.kept.copy_(slot.host)
+            slot.push()
+        if self.on_device:
+            self.on_device.push()
+
+    def check_forms(self) -> None:
+        for tensor, shape, dtype, sent in self._forms:
+            value = tensor.value
+            # A narrower type would round each merge away, and the rounding would go out as work.
+            if value.dtype != dtype and tensor.role is Role.PARAMETER:
+                raise HeadwaterError(
+                    f"{tensor.name!r} was cast from {dtype} to {value.dtype} after joining; cast "
+                    "the model before headwater.join"
+                )
+            if value.dtype != dtype and not _can_hold(sent, value):
+                raise HeadwaterError(
+                    f"{tensor.name!r} was {dtype} at joining, which can't hold its values now. "
+                    f"Make it {value.dtype} before headwater.join, in a new run, or pass "
+                    f"local=[{tensor.name!r}]"
+                )
+            if value.shape != shape:
+                raise HeadwaterError(
+                    f"{tensor.name!r} was resized from {list(shape)} to {list(value.shape)} "
+                    "after joining. Give it its size first, as by a forward pass, and start a new "
+                    f"run. If it keeps changing, pass local=[{tensor.name!r}]"
+                )
+
+    def differs(self, parameter: ModelTensor) -> bool:
+        """Whether this rank's share of it is other than the copy."""
+        if self.on_device:
+            return any(self.on_device.differs(x) for x in self._holdings if x.tensor is parameter)
+        slots = (slot for slot in self.slots if slot.holding.tensor is parameter)
+        return not all(torch.equal(slot.kept, slot.holding.read()) for slot in slots)
+
+    def pull(self, is_suspect: torch.Tensor | None = None) -> None:
+        for slot in self.slots:
+            slot.pull()
+        if self.on_device:
+            self.on_device.pull(is_suspect)
+
+    def push(self) -> None:
+        for slot in self.slots:
+            slot.push()
+        if self.on_device:
+            self.on_device.push()

@@ -1,0 +1,1 @@
+headwater_library(admin LINK hw_folder hw_monitor hw_reader)

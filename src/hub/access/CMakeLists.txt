@@ -1,0 +1,1 @@
+headwater_library(access LINK hw_folder hw_hub)
