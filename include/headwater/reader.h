@@ -33,6 +33,8 @@ constexpr const char* VerdictName(Verdict verdict) {
       return "refused_restored";
     case Verdict::kRefusedQuarantined:
       return "refused_quarantined";
+    case Verdict::kRefusedRevoked:
+      return "refused_revoked";
     case Verdict::kPending:
       break;
   }

@@ -51,6 +51,7 @@ enum class Verdict {
   kRefusedDiverged,     // It could have taken a weight past the limit.
   kRefusedRestored,     // Its work is from before `headwater restore`.
   kRefusedQuarantined,  // `headwater quarantine` has named its region.
+  kRefusedRevoked,      // It holds work of a site whose credential was revoked.
 };
 
 // Why work counts for less than its tokens ask for. Each factor is 1 unless that is a reason.

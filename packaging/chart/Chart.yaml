@@ -1,5 +1,5 @@
 apiVersion: v2
 name: headwater
 description: The hubs of one Headwater run
-version: 0.4.0
-appVersion: 0.4.0
+version: 0.5.0
+appVersion: 0.5.0

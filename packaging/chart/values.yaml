@@ -1,7 +1,7 @@
 # docs/kubernetes.md has the procedure.
 
 # Built from packaging/Containerfile. No registry has the default, so name your own.
-image: localhost/headwater:0.4.0
+image: localhost/headwater:0.5.0
 imagePullSecrets: []
 
 # The regions whose hubs run in this Kubernetes cluster. Empty means all of them.

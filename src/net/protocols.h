@@ -7,9 +7,9 @@ namespace headwater {
 
 // Raise a number with any change to its messages that an older build would misread.
 // Sites, readers and commands speak the first, at a site_address.
-inline constexpr std::string_view kSiteProtocol = "headwater/6";
+inline constexpr std::string_view kSiteProtocol = "headwater/7";
 // Hubs' machines speak this one, at a hub_address or a peer_address.
-inline constexpr std::string_view kHubProtocol = "headwater-hubs/6";
+inline constexpr std::string_view kHubProtocol = "headwater-hubs/7";
 inline constexpr std::string_view kRevocationsProtocol = "headwater-revocations/1";
 // Every release's names begin so.
 inline constexpr std::string_view kAnyProtocol = "headwater";

@@ -16,7 +16,7 @@
 
 namespace headwater {
 
-inline constexpr std::uint32_t kFormatVersion = 5;  // Files of every earlier one are read too.
+inline constexpr std::uint32_t kFormatVersion = 6;  // Files of every earlier one are read too.
 
 // It enters each record's check, so that a record which strays into another file is invalid there.
 struct FileKind {

@@ -32,6 +32,7 @@ Verdict VerdictOf(const proto::Judgement& judgement) {
   if (judgement.cause() == proto::Judgement::DIVERGED) return Verdict::kRefusedDiverged;
   if (judgement.cause() == proto::Judgement::RESTORED) return Verdict::kRefusedRestored;
   if (judgement.cause() == proto::Judgement::QUARANTINED) return Verdict::kRefusedQuarantined;
+  if (judgement.cause() == proto::Judgement::REVOKED) return Verdict::kRefusedRevoked;
   return Verdict::kRefusedStale;
 }
 

@@ -227,7 +227,7 @@ def greet_as(stack, port, credential):
     context.check_hostname = False
     context.load_verify_locations(credential)
     context.load_cert_chain(credential)
-    context.set_alpn_protocols(["headwater/6"])
+    context.set_alpn_protocols(["headwater/7"])
     return stack.enter_context(context.wrap_socket(dial(stack, port)))
 
 

@@ -161,7 +161,7 @@ class HubReader final : public Reader {
     *question.mutable_lookup() = ToProto(delta);
     const auto answer = head_.Ask(question, Answer::kVerdict);
     HW_TRY(answer);
-    if (answer->verdict() > static_cast<std::uint32_t>(Verdict::kRefusedQuarantined)) {
+    if (answer->verdict() > static_cast<std::uint32_t>(Verdict::kRefusedRevoked)) {
       return Broken("an unknown verdict");
     }
     return static_cast<Verdict>(answer->verdict());
