@@ -13,7 +13,7 @@ from pathlib import Path
 import subwords
 import torch
 from hubs import LIBRARY
-from wide import Recipe, Run, steps_to_target
+from wide import TEXT, Recipe, Run, steps_to_target
 
 TUNING_SEED = 1
 # The best that were found on TUNING_SEED. journal/muon.md has the others.
@@ -97,7 +97,7 @@ def main() -> None:
         help="instead, try each recipe with one setting at a time turned down and up",
     )
     options = parser.parse_args()
-    subwords.rows()
+    subwords.rows(TEXT)
     for head in options.heads:
         runs = [
             replace(run, library=options.library, **options.change)

@@ -1,6 +1,6 @@
 """Prints a table of final held-out losses: the default rule against one site alone and against
 synchronous training. It needs `make all`, and the Debian packages that jobs.py names.
-`bench/run rule wide` has a larger transformer, with a table of its own."""
+`bench/run rule wide` and `bench/run rule long` have transformers, with tables of their own."""
 
 import argparse
 import dataclasses
@@ -54,7 +54,7 @@ SUITES = {
         for job in ("mixture", "four-texts-mixture")
         for rate in (0.5, 1, 2)
     ],
-    "long": [Trial(job, steps=10_000) for job in ("window", "convnet-adamw")],
+    "endurance": [Trial(job, steps=10_000) for job in ("window", "convnet-adamw")],
     "large": [Trial("large-transformer", regions=2, sites=2)],
     "cuts": [
         cut(first, last, discount)

@@ -16,6 +16,7 @@ from torch import Tensor
 import models
 from models import Shape
 
+TEXT = subwords.Text(2048, 24_000_000, 256)
 WEIGHT_DECAY = 0.1
 # The average spans a fixed share of the run so far, so that it lags quick and slow runs alike.
 AVERAGED_SHARE = 1 / 12
@@ -56,7 +57,7 @@ class Run:
         return self.recipe.head is None
 
     def shapes(self) -> list[Shape]:
-        table = Shape(subwords.WORDS, self.width, 0.02, edge=True)
+        table = Shape(TEXT.words, self.width, 0.02, edge=True)
         inner = models.transformer_shapes(self.width, self.layers, expansion=2)[1:-1]
         return [table, *inner] if self.tied else [table, *inner, table]
 
@@ -112,7 +113,7 @@ def train(run: Run) -> Iterator[Tensor]:
     """Yields the weights after each step. Headwater's are the mean of the regions' models."""
     first = torch.cat([w.flatten() for w in random_weights(run.shapes(), seeded(run.seed))])
     sites = run.regions * run.sites
-    batches = enumerate(subwords.batches(run.most_steps, sites, run.site_rows, run.seed), 1)
+    batches = enumerate(TEXT.batches(run.most_steps, sites, run.site_rows, run.seed), 1)
     if run.synchronous:
         learner = Learner(run, first)
         for now, batch in batches:
@@ -135,12 +136,12 @@ def losses(run: Run) -> Iterator[tuple[int, float]]:
     for now, values in enumerate(train(run), 1):
         average.lerp_(values, min(1, 1 / (AVERAGED_SHARE * now)))
         if now % JUDGE_EVERY == 0:
-            parts = subwords.held_out().view(16, -1, subwords.CONTEXT + 1)
+            parts = TEXT.held_out().view(16, -1, subwords.CONTEXT + 1)
             yield now, sum(loss_on(run, split(run, average), p).item() for p in parts) / len(parts)
 
 
 def steps_to_target(run: Run) -> float:
-    before = math.log(subwords.WORDS)
+    before = math.log(TEXT.words)
     for now, loss in losses(run):
         if loss <= run.target:
             return now - JUDGE_EVERY * (run.target - loss) / (before - loss)
