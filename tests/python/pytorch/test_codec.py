@@ -1,9 +1,10 @@
 """The codec in torch's operations, bit for bit against the one in C++."""
 
+import numpy as np
 import pytest
 import torch
 from headwater import _native
-from headwater.pytorch.devices import passes
+from headwater.pytorch.devices import device, passes
 from headwater.pytorch.devices.codec import Blocks, decode, encode
 from loops import BEST_DEVICE
 
@@ -80,6 +81,35 @@ def test_a_compiled_pass_that_changes_a_bit_is_not_used(monkeypatch):
             compiled is passes.merge
         )
     assert not state.model.any()
+
+
+def test_each_chunk_is_sealed_by_one_compiled_graph_with_aligned_arguments(monkeypatch):
+    """The real compiler traces the seal. Its kernels would take a minute to build on a CPU."""
+    graphs, calls, compile_for_real = [], [], torch.compile
+
+    def backend(graph, _):
+        def run(*tensors):
+            calls.append([each.data_ptr() % 16 for each in tensors])
+            return graph(*tensors)
+
+        graphs.append(graph)
+        return run
+
+    def traced(plain, options, **named):
+        return compile_for_real(plain, backend=backend, **named)
+
+    monkeypatch.setattr(torch, "compile", traced)
+    monkeypatch.setattr(device, "FUSED_CHUNK_BLOCKS", 501)
+    monkeypatch.setattr(device, "FEWEST_FUSED_BLOCKS", 1)
+    monkeypatch.setattr(device, "MOST_FUSED_UPDATES", 0)
+    weights, nothing = device.DeviceWeights([None], BEST_DEVICE), np.zeros(0, np.float32)
+    weights.open([[]], [], np.zeros(1002 * 128, np.float32))
+    weights.prepare(5, 8)
+    assert len(graphs) == len(weights._fused)
+    calls.clear()
+    weights.seal(weights.allocate(5)[0], nothing)
+    assert len(calls) == 2
+    assert not any(map(any, calls))
 
 
 @pytest.mark.skipif(BEST_DEVICE.type == "cpu", reason="needs a CUDA device")

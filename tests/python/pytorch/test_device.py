@@ -1,6 +1,7 @@
 """Parameters on a device: a CUDA one if there is one, and else the same operations on the CPU."""
 
 import time
+from unittest.mock import Mock
 
 import headwater
 import pytest
@@ -11,11 +12,13 @@ from headwater.pytorch.devices.bus import Bus
 from headwater.records import Plan
 from local_run import PATIENCE_S, LocalRun, output_of, step_until
 from loops import BEST_DEVICE, RATE, Climber, assert_climbed, exported, first_weights, make_model
+from stream_order import StreamOrder
 from torch import nn
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
 needs_cuda = pytest.mark.skipif(BEST_DEVICE.type == "cpu", reason="needs a CUDA device")
+needs_stand_ins = pytest.mark.skipif(BEST_DEVICE.type != "cpu", reason="the streams are real")
 
 
 @pytest.fixture(autouse=True)
@@ -28,6 +31,14 @@ def marked_tensors_are_on_the_device(monkeypatch):
         "headwater.pytorch.steps.memory._is_on_device",
         lambda tensor: tensor.is_cuda or hasattr(tensor.untyped_storage(), "is_marked"),
     )
+
+
+@pytest.fixture(autouse=True)
+def stream_order(monkeypatch):
+    """Fails a test in which the device's work would race. A real device has its own streams."""
+    order = StreamOrder(monkeypatch) if BEST_DEVICE.type == "cpu" else None
+    yield order
+    assert not (order and order.races)
 
 
 def on_device(model):
@@ -170,6 +181,36 @@ def test_a_change_that_shows_a_step_late_loses_no_work(one_hub, due, later_steps
     else:
         loop.finish()
     assert_climbed(one_hub, exported(one_hub)["w"] - (0 if is_load else edit), steps)
+
+
+@needs_stand_ins
+@pytest.mark.parametrize("has_buffer", [False, True])
+def test_a_loop_may_train_on_a_stream_of_its_own_and_leave_on_another(
+    one_hub, stream_order, has_buffer
+):
+    model = on_device(make_model())
+    if has_buffer:
+        model.register_buffer("mean", torch.zeros(4))
+    loop = Climber(one_hub, model)
+    with stream_order.on(stream_order.stream("loop")):
+        loop.climb(20)
+        loop.site._native = Mock(wraps=loop.site._native)
+        loop.site._native.plan.return_value = False, False, 0  # So leaving has a seal to make.
+        loop.climb(1)
+    assert_climbed(one_hub, loop.finish()["w"], 21)
+
+
+@needs_stand_ins
+@pytest.mark.parametrize("left_out", ["wait_stream", "record_stream"])
+def test_the_checker_of_stream_order_finds_a_planted_fault(
+    one_hub, stream_order, monkeypatch, left_out
+):
+    owner = type(stream_order.current()) if left_out == "wait_stream" else torch.Tensor
+    monkeypatch.setattr(owner, left_out, lambda *_: None)
+    trusted_climber(one_hub).finish()
+    expected = "side doesn't wait" if left_out == "wait_stream" else "without record_stream"
+    assert any(expected in race for race in stream_order.races)
+    stream_order.races.clear()
 
 
 def test_a_buffer_on_the_device_leaves_offloaded_parameters_on_the_host(one_hub):

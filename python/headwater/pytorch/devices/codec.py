@@ -25,10 +25,6 @@ class Blocks(NamedTuple):
     steps: torch.Tensor  # [blocks, 1], the bits of a bf16 as int16.
     planes: torch.Tensor  # [blocks, 4 * bits], their bytes as int32.
 
-    @property
-    def bits(self) -> int:
-        return self.planes.shape[1] // WORDS
-
     @staticmethod
     def empty(count: int, bits: int, device: torch.device, pinned: bool = False) -> "Blocks":
         make = functools.partial(torch.empty, device=device, pin_memory=pinned)
@@ -45,8 +41,13 @@ class Blocks(NamedTuple):
         return blocks
 
 
+def bits_of(blocks: Blocks) -> int:
+    """The compilers of torch 2.6 and 2.7 can't trace a property of a named tuple."""
+    return blocks.planes.shape[1] // WORDS
+
+
 def decode(blocks: Blocks) -> torch.Tensor:
-    bits = blocks.bits
+    bits = bits_of(blocks)
     if bits == LOSSLESS:
         return blocks.planes.view(torch.float32)
     planes = blocks.planes.view(torch.uint8)
@@ -60,7 +61,7 @@ def decode(blocks: Blocks) -> torch.Tensor:
 
 def encode(values: torch.Tensor, into: Blocks) -> None:
     """At 4, 5 or 8 bits, or lossless. A block that isn't finite gets a NaN for its step."""
-    bits = into.bits
+    bits = bits_of(into)
     if bits == LOSSLESS:
         into.planes.copy_(values.view(torch.int32))
         return

@@ -15,9 +15,9 @@ import torch
 from headwater.errors import HeadwaterError
 from headwater.pytorch.devices import passes
 from headwater.pytorch.devices.bus import Bus
-from headwater.pytorch.devices.codec import BLOCK_VALUES, LOSSLESS, Blocks
+from headwater.pytorch.devices.codec import BLOCK_VALUES, LOSSLESS, Blocks, bits_of
 from headwater.pytorch.devices.packed import Packed, Parts, Place
-from headwater.pytorch.devices.passes import Fused, rows_of
+from headwater.pytorch.devices.passes import ALIGNMENT, Fused, rows_of
 from headwater.pytorch.model.holdings import Holding
 from headwater.pytorch.model.tensors import Role
 
@@ -59,6 +59,7 @@ def _whole(
             torch.inference_mode(False),
             torch.no_grad(),
             torch.autocast(self._device.type, enabled=False),
+            self.bus.in_order(),
         ):
             result = call(self, *given, **named)
         self.is_mid_pass = False
@@ -72,7 +73,7 @@ class DeviceWeights:
         """`holdings` are all that the library is given, in that order."""
         self.is_mid_pass = False
         self._holdings, self._device = holdings, device
-        self._bus = Bus(device)
+        self.bus = Bus(device)
         self._stagings: list[Staging] = []
         self._arrivals: dict[int, Codes] = {}  # For a staging, its place on the device.
         self._updates: list[Codes] = []  # Those that the weights still hold.
@@ -119,11 +120,12 @@ class DeviceWeights:
                 "is dropped; join again to train on"
             )
         if self._sent and not self._sent.done.numpy()[0]:
-            self._bus.wait()
+            self.bus.wait()
 
     def close(self) -> None:
         """Frees the device's memory."""
         if not self.is_mid_pass:
+            self.bus.drain()
             self._packed = Packed([], 0, self._device)
             self._arrivals, self._updates, self._held_merges = {}, [], None
 
@@ -133,7 +135,8 @@ class DeviceWeights:
         self._arrivals, self._updates, self._sent, self._fused = {}, [], None, {}
         blocks = len(weights) // BLOCK_VALUES
         self._chunks = max(1, math.ceil(blocks / FUSED_CHUNK_BLOCKS))
-        self._blocks = self._chunks * math.ceil(blocks / self._chunks)  # All have one shape.
+        # All chunks have one shape, and each is aligned even in a tensor with one byte a block.
+        self._blocks = self._chunks * ALIGNMENT * math.ceil(blocks / self._chunks / ALIGNMENT)
         held = [
             Place(holding, parts, self._device)
             for holding, parts in zip(self._holdings, places, strict=True)
@@ -170,7 +173,7 @@ class DeviceWeights:
 
     @_whole
     def allocate(self, bits: int) -> tuple[Any, ...]:
-        host, pinned = torch.device("cpu"), self._bus.is_pinned
+        host, pinned = torch.device("cpu"), self.bus.is_pinned
         codes = self._codes(bits, host, pinned)
         codes.blocks.steps.zero_()  # The library doesn't write the blocks that fill a chunk.
         done = torch.zeros(1, dtype=torch.int32, device=host, pin_memory=pinned)
@@ -182,13 +185,13 @@ class DeviceWeights:
     def seal(self, staged: int, growth: Floats) -> None:
         self._finish_update()
         staging = self._sent = self._stagings[staged]
-        update = self._codes(staging.host.blocks.bits, self._device)
+        update = self._codes(bits_of(staging.host.blocks), self._device)
         state = self._with_growth(self._on_device(growth))
         if len(self._near_seams):
             passes.seal(state, [each.near_seams for each in self._updates], update.near_seams)
         self._pass(passes.seal, [each.blocks for each in self._updates], update.blocks)
         self._updates.append(update)
-        self._bus.send(update, staging.host, staging.done)
+        self.bus.send(update, staging.host, staging.done)
 
     @_whole
     def merge(self, staged: list[int], lossless: Floats, settled: int, growth: Floats) -> None:
@@ -201,12 +204,12 @@ class DeviceWeights:
         for index in staged:
             host, done = self._stagings[index]
             if index not in self._arrivals:
-                self._arrivals[index] = self._codes(host.blocks.bits, self._device)
-                self._bus.copy(host, self._arrivals[index])
-            else:
-                self._bus.fetch(host, self._arrivals[index])
+                self._arrivals[index] = self._codes(bits_of(host.blocks), self._device)
+                self.bus.copy(host, self._arrivals[index])
+            else:  # The library reuses a staging only once the device has signalled its merge.
+                self.bus.fetch(host, self._arrivals[index])
             self._merge(self._arrivals[index], updates, shares)
-            self._bus.signal(done)
+            self.bus.signal(done)
             updates, shares = [], self._no_growth
 
     @_whole
@@ -221,7 +224,7 @@ class DeviceWeights:
 
     def _finish_update(self) -> None:
         if self._sent:
-            self._bus.copy(self._sent.host.near_seams, self._updates[-1].near_seams)
+            self.bus.copy(self._sent.host.near_seams, self._updates[-1].near_seams)
             self._sent = None
 
     def _find_tensors(self, places: list[Parts]) -> None:
@@ -273,10 +276,12 @@ class DeviceWeights:
     def _pass(self, plain: Pass, updates: list[Blocks], codes: Blocks) -> None:
         arguments = self._packed.state, updates, codes
         fused, size = self._fused.get(plain), max(1, self._blocks // self._chunks)
-        if fused is None or not fused.takes(rows_of(arguments, slice(size))):
-            fused, size = None, PLAIN_CHUNK_BLOCKS
-        for rows in _slices(self._blocks, size):
-            (fused or plain)(*rows_of(arguments, rows))
+        for chunk in (rows_of(arguments, rows) for rows in _slices(self._blocks, size)):
+            if fused and fused.takes(chunk):
+                fused(*chunk)
+            else:
+                for rows in _slices(size, PLAIN_CHUNK_BLOCKS):
+                    plain(*rows_of(chunk, rows))
 
     def _codes(self, bits: int, device: torch.device, pinned: bool = False) -> Codes:
         return Codes(

@@ -12,6 +12,9 @@ from headwater.pytorch.devices.codec import Blocks, decode, encode
 
 NARROW_TYPES = (torch.bfloat16, torch.float16)
 CHECKED_BLOCKS = 4096
+# On a GPU, a compiled pass gets a clone of any argument that isn't aligned to this. Torch 2.7 never
+# copies that clone back.
+ALIGNMENT = 16
 # Without the first, a cast to a narrow type and back is left out. A pool of compilers would take
 # longer to start than these few kernels take.
 COMPILER_OPTIONS = {"emulate_precision_casts": True, "compile_threads": 1}
@@ -75,7 +78,9 @@ class Fused:
         self._plain = plain
         self._shapes: set[object] = set()
         try:
-            self._compiled = torch.compile(plain, dynamic=False, options=dict(COMPILER_OPTIONS))
+            self._compiled = torch.compile(
+                plain, fullgraph=True, dynamic=False, options=dict(COMPILER_OPTIONS)
+            )
             for arguments in trials:
                 self._try(arguments)
                 self._shapes.add(_shapes_of(arguments))
@@ -87,7 +92,9 @@ class Fused:
             )
 
     def takes(self, arguments: object) -> bool:
-        return _shapes_of(arguments) in self._shapes
+        tensors = (each for each in tree_leaves(arguments) if each is not None)
+        is_aligned = all(each.data_ptr() % ALIGNMENT == 0 for each in tensors)
+        return is_aligned and _shapes_of(arguments) in self._shapes
 
     def __call__(self, *arguments: object) -> None:
         self._compiled(*arguments)

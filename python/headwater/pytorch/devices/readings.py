@@ -27,10 +27,8 @@ class Readings:
             self.catch_up()
             use(as_values(values))
             return
-        copy, arrived = values.double().to("cpu", non_blocking=True, copy=True), None
-        if values.is_cuda:
-            arrived = torch.cuda.current_stream(values.device).record_event()
-        self._queue.append((copy, arrived, use))
+        copy = values.double().to("cpu", non_blocking=True, copy=True)
+        self._queue.append((copy, _event_behind(values), use))
 
     def use_earlier(self) -> None:
         """Call it once this step's work is queued, so the device has some while the host waits.
@@ -56,3 +54,7 @@ class Readings:
         if arrived:
             arrived.synchronize()
         use(copy.numpy())
+
+
+def _event_behind(values: torch.Tensor) -> torch.cuda.Event | None:
+    return torch.cuda.current_stream(values.device).record_event() if values.is_cuda else None

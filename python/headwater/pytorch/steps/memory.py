@@ -5,6 +5,8 @@ reads nothing else. So whatever else happens to the model, the work so far is sa
 back.
 """
 
+from contextlib import AbstractContextManager, nullcontext
+
 import torch
 
 from headwater import _native
@@ -82,19 +84,21 @@ class Memory:
 
     def hand_over(self) -> None:
         """Comes before the library reads its copy. Only the host can code buffers."""
-        for slot in self.slots if self.device else ():
-            slot.host.copy_(slot.kept)
+        with self._in_order():
+            for slot in self.slots if self.device else ():
+                slot.host.copy_(slot.kept)
 
     def take(self, is_merge: bool = False) -> None:
         """Overwrites the model with what the library has written. A merge writes no buffer."""
-        for slot in self.slots:
-            if is_merge and slot.is_buffer:
-                continue
-            if self.device:
-                slot.kept.copy_(slot.host)
-            slot.push()
-        if self.on_device:
-            self.on_device.push()
+        with self._in_order():
+            for slot in self.slots:
+                if is_merge and slot.is_buffer:
+                    continue
+                if self.device:
+                    slot.kept.copy_(slot.host)
+                slot.push()
+            if self.on_device:
+                self.on_device.push()
 
     def check_forms(self) -> None:
         for tensor, shape, dtype, sent in self._forms:
@@ -126,13 +130,18 @@ class Memory:
         return not all(torch.equal(slot.kept, slot.holding.read()) for slot in slots)
 
     def pull(self, is_suspect: torch.Tensor | None = None) -> None:
-        for slot in self.slots:
-            slot.pull()
-        if self.on_device:
-            self.on_device.pull(is_suspect)
+        with self._in_order():
+            for slot in self.slots:
+                slot.pull()
+            if self.on_device:
+                self.on_device.pull(is_suspect)
 
     def push(self) -> None:
-        for slot in self.slots:
-            slot.push()
-        if self.on_device:
-            self.on_device.push()
+        with self._in_order():
+            for slot in self.slots:
+                slot.push()
+            if self.on_device:
+                self.on_device.push()
+
+    def _in_order(self) -> AbstractContextManager[None]:
+        return self.on_device.bus.in_order() if self.on_device else nullcontext()
