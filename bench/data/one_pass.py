@@ -33,10 +33,11 @@ class Member:
             return iter(np.resize(own, (rows // BATCH, BATCH)).tolist())
         return iter(self.site.batches(headwater.Data("text", rows, passes=None, seed=seed), BATCH))
 
-    def step(self, batch: torch.Tensor) -> None:
+    def step(self, batch: torch.Tensor, leased: list[int]) -> None:
         self.model(batch.long()).backward()
         torch.nn.utils.clip_grad_norm_(self.model.parameters(), 1.0)
-        self.optimizer.step()
+        with self.site.training(leased):
+            self.optimizer.step()
         self.optimizer.zero_grad()
         self.scheduler.step()
 
@@ -55,7 +56,7 @@ def trial(text: Text, way: str, rows: int, sites: int, seed: int) -> tuple[float
         for _ in range(steps):
             for member, order in zip(members, orders, strict=True):
                 trained.update(batch := next(order))
-                member.step(corpus[batch])
+                member.step(corpus[batch], batch if way == "leases" else [])
         for member in members:
             member.site.leave()
         load_model(model := GPT(), run.export())

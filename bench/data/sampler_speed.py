@@ -1,6 +1,7 @@
 """What a loop pays for the run's batches, for small and huge data sets, with a real hub.
 
-The times for a batch are those in `next`. A step pauses for 5 ms.
+The times are those for taking a batch and for the step that names it, on a tiny model. A step
+pauses for 5 ms.
 """
 
 import argparse
@@ -12,7 +13,7 @@ import headwater
 import numpy as np
 from local_run import LocalRun, headwater_command
 
-CASES = [(10**3, 8), (10**6, 8), (10**10, 8), (10**10, 1024), (10**10, 65_536), (2**48, 1024)]
+CASES = [(10**3, 8), (10**6, 8), (10**10, 8), (10**10, 4096), (10**10, 65_536), (2**48, 1024)]
 
 
 def measure(run: LocalRun, size: int, batch: int, steps: int) -> None:
@@ -23,11 +24,12 @@ def measure(run: LocalRun, size: int, batch: int, steps: int) -> None:
     open_s, walls, cpus = time.perf_counter() - began, [], []
     for _ in range(steps):
         began, cpu_began = time.perf_counter(), time.thread_time()
-        next(batches)
+        indices = next(batches)
+        weights += 0.001
+        with site.training(indices):
+            site.step(batch)
         walls.append(1e6 * (time.perf_counter() - began))
         cpus.append(1e6 * (time.thread_time() - cpu_began))
-        weights += 0.001
-        site.step(batch)
         time.sleep(0.005)
     site.leave()
     began = time.perf_counter()

@@ -74,7 +74,8 @@ def run(tmp_path):
         for batch in itertools.islice(site.batches(Data("rows", 1000), 4), 5):
             site.before_update()
             model["w"] += 1
-            site.step(len(batch), decay=0)
+            with site.training(batch):
+                site.step(len(batch), decay=0)
         site.leave()
         output("drain", started.folder, "--timeout-s=60")
         yield started

@@ -97,8 +97,8 @@ def test_the_count_of_repeats_is_that_of_their_list(run):
     def pad(passes):
         """Trains a pass whose last batch has 1 sample and 3 repeats. Returns the version."""
         tally = Tally(run, 200)
-        supply = Supply(tally.site, Data("rows", 9, passes=passes), 4, least=4)
-        tally.train(Batches(supply, (0, 1)))
+        supply = Supply(tally.site._tickets, Data("rows", 9, passes=passes), 4, least=4)
+        tally.train(Batches(supply))
         tally.site.leave()
         return objects("data", run.folder)[0]["version"]
 

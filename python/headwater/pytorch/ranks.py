@@ -1,6 +1,5 @@
 """How the processes of a site stay in step."""
 
-import weakref
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import timedelta
@@ -13,9 +12,9 @@ from torch.distributed import distributed_c10d
 from headwater.errors import HeadwaterError
 from headwater.pytorch.steps.edits import Change, Echo
 from headwater.records import Plan
-from headwater.samples.supply import Broadcast, Numbers
+from headwater.samples.register import NO_BATCH, UNEVEN, Broadcast, Mark, Numbers
 
-VOTE_NUMBERS = 12
+VOTE_NUMBERS = 14
 # Ranks merge once all have a new model. One that got the last model late would wait for ever.
 HAS_MODEL, LACKS_MODEL, IS_OVERDUE = range(3)
 MOST_UNMERGED_STEPS = 16
@@ -35,6 +34,7 @@ class Vote(NamedTuple):
     trust_breached: bool
     has_trained: bool
     tokens: int = 0
+    mark: Mark = NO_BATCH
 
 
 class Ranks:
@@ -47,7 +47,7 @@ class Ranks:
         self._group = group if self.count > 1 else None
         self._members = dist.get_process_group_ranks(self._group) if self._group else []
         self._made: dict[Group, timedelta] = {}  # Each with its timeout.
-        self._lent: dict[Group, weakref.ref[Broadcast]] = {}
+        self._channels: dict[object, Group] = {}
         self._is_patient = False
         # Plans are agreed on the CPU, so that no rank has to wait for its device.
         self._control = self._group and self._new_group(tuple(range(self.count)), "gloo")
@@ -72,18 +72,18 @@ class Ranks:
         finally:
             self._is_patient = False
 
-    def broadcast(self, any_thread: bool) -> Broadcast | None:
-        """For `any_thread` it has a group of its own, so that it may come during a vote."""
+    def broadcast(self, channel: object = None) -> Broadcast | None:
+        """Each `channel` has a group of its own, so that a thread may use it during a vote."""
         if not self._control:
             return None
-        group = self._unused_group() if any_thread else self._control
+        if channel is not None and channel not in self._channels:
+            self._channels[channel] = self._new_group(tuple(range(self.count)), "gloo")
+        group = self._channels.get(channel, self._control)
 
         def tell(numbers: Numbers, is_patient: bool = False) -> None:
             self._set_timeout([group], is_patient)
             dist.broadcast(torch.from_numpy(numbers), group_src=0, group=group)
 
-        if any_thread:
-            self._lent[group] = weakref.ref(tell)
         return tell
 
     def gather(self, thing: Thing) -> list[Thing]:
@@ -99,18 +99,25 @@ class Ranks:
     def any_has(self, *flags: bool) -> list[bool]:
         return [bool(each) for each in self._maxima(*flags) or flags]
 
+    def common_mark(self, mark: Mark) -> Mark | None:
+        """None while the ranks are apart."""
+        found = self._maxima(mark, -mark)
+        return None if found is None else _common(*found)
+
     def agree(self, vote: Vote) -> Vote | None:
         """None while the ranks are apart."""
         model = HAS_MODEL if self._unmerged_steps < MOST_UNMERGED_STEPS else IS_OVERDUE
         model = model if vote.plan.merge else LACKS_MODEL
-        agreed = self._maxima(model, not vote.plan.seal, vote.plan.refused_update, *vote[1:])
+        wishes = model, not vote.plan.seal, vote.plan.refused_update
+        agreed = self._maxima(*wishes, *vote[1:], -vote.mark)
         if agreed is None:
             return None
-        model, no_seal, refused, change, echo, *flags, tokens = agreed
+        model, no_seal, refused, change, echo, *flags, tokens, most, minus_least = agreed
         plan = Plan(model != LACKS_MODEL, not no_seal, refused)
         self._unmerged_steps = self._unmerged_steps + 1 if vote.plan.merge > plan.merge else 0
         frozen_changed, trust_breached, has_trained = map(bool, flags)
-        return Vote(plan, change, echo, frozen_changed, trust_breached, has_trained, tokens)
+        mark = _common(most, minus_least)
+        return Vote(plan, change, echo, frozen_changed, trust_breached, has_trained, tokens, mark)
 
     def step_out(self) -> None:
         """Answers the others' next vote in advance, with word that no more will come."""
@@ -145,12 +152,6 @@ class Ranks:
             if len(ranks) > 1
         }
         return {ranks: group for ranks, group in groups.items() if self.rank in ranks and group}
-
-    def _unused_group(self) -> Group:
-        """Each costs sockets and threads, so one that no rank uses any more is taken again."""
-        of_ranks = self.gather([user() is None for user in self._lent.values()])
-        unused = [group for group, *flags in zip(self._lent, *of_ranks, strict=True) if all(flags)]
-        return unused[0] if unused else self._new_group(tuple(range(self.count)), "gloo")
 
     def _new_group(self, ranks: Members, backend: str) -> Group:
         members = [self._members[rank] for rank in ranks]
@@ -194,6 +195,10 @@ class Ranks:
         self._follow_timeout()
         votes = torch.tensor(numbers + [0] * (VOTE_NUMBERS - len(numbers)), device="cpu")
         return votes, dist.all_reduce(votes, dist.ReduceOp.MAX, self._control, async_op=True)
+
+
+def _common(most: Mark, minus_least: Mark) -> Mark:
+    return most if most == -minus_least else UNEVEN
 
 
 def _timeout_of(group: Group | None, is_patient: bool) -> timedelta:

@@ -4,22 +4,21 @@ To the library a file is a batch, which begins with the step that holds its firs
 with the step that holds its last.
 """
 
+import itertools
 import time
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass, field
-from itertools import compress
-from typing import TYPE_CHECKING, Any
+from copy import copy
+from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 
-from headwater import _native
 from headwater.data import Data
 from headwater.errors import HeadwaterError
-from headwater.samples.supply import Supply, Taken, pop
-
-if TYPE_CHECKING:
-    from headwater.site import Site
+from headwater.samples.register import Register
+from headwater.samples.supply import Iteration, Out, Part, Supply
+from headwater.samples.tickets import LINE, Stubs
 
 MOST_TRIES = 3  # As for a batch, in src/client/site/stock.h.
 # A loss scale begins too high, and halves with each skip, so the first steps need many tries.
@@ -29,215 +28,204 @@ PAUSE_FOR_EACH_EMPTY_S = 0.01
 LONGEST_PAUSE_S = 0.25
 MOST_EMPTY = 1000
 
+Line = int  # A row's number among all that the stream has read.
+
 
 @dataclass(eq=False)
 class File:
-    taken: Taken
+    handle: int
+    index: int
+    place: int
     reader: Iterator[Any]
     untrained: int = 0  # Rows that have been read. Until the file's end, one is read ahead.
-
-
-@dataclass(eq=False, slots=True)
-class Line:
-    row: Any
-    file: File
-    skips: int = 0
-
-
-@dataclass
-class Reading:
-    """Where a site stands in its open files. It passes from one iteration to the next."""
-
-    fronts: deque[Line] = field(default_factory=deque)  # The next row of each open file.
-    ready: deque[Line] = field(default_factory=deque)
-    skipped: list[list[Line]] = field(default_factory=list)  # They come after the next step.
-    failed: list[File] = field(default_factory=list)  # Steps won't hold all of their rows.
+    has_failed: bool = False  # Steps won't hold all of its rows.
 
 
 class Files(Supply):
-    """Gives lists of `size` rows, from `at_once` files in turn."""
-
-    _READ_AHEAD_CURE = "Read ahead in the function that reads a file instead"
+    """Gives `size` rows at a time, from `at_once` files in turn. Repeats fill up to `least`."""
 
     def __init__(
         self,
-        site: "Site",
+        register: Register,
         data: Data | Sequence[Data],
         read: Callable[[int], Iterable[Any]],
         size: int,
         at_once: int,
+        *,
+        least: int = 1,
+        part: Part = (0, 1),
         alone: bool = False,
     ) -> None:
-        super().__init__(site, data, 1, alone=alone)
-        self._read, self._rows, self._at_once = read, size, at_once
-        self._reading = Reading()
-        self._lines_ahead: list[Line] = []
-        self._lines: list[Line] = []  # The loop has them.
-        self._planned: list[File] = []  # They end with the step that is under way.
+        super().__init__(register, data, 1, part=part, alone=alone)
+        self.is_mirrored = self.is_shared
+        self._read, self._at_once = read, at_once
+        self._most_rows, self._fewest_rows = size, least
+        self._numbers = itertools.count(1)
         self._empty = 0  # Files in a row.
-        self._closed_samplers: list[_native.Sampler] = []  # Of streams whose files it may have.
 
-    def take_rows(self) -> list[Any]:
-        """It is empty at the data's end."""
-        reading = self._reading
+    def _open(self) -> None:
+        self._files: list[File] = []  # The library has yet to hear of their end.
+        self._planned: list[File] = []  # They end with the step that is under way.
+        # These two have the lines that were read, and that no step holds.
+        self._rows: dict[Line, Any] = {}
+        self._file_of: dict[Line, File] = {}
+        self._fronts: deque[Line] = deque()  # The next of each open file.
+        self._ready: dict[Line, None] = {}  # In the order in which they come.
+        self._skipped: list[list[Line]] = []  # They come after the next step.
+        self._skips: Counter[Line] = Counter()
+        super()._open()
+
+    def begin_iteration(self) -> Iteration:
+        with self._lock:
+            if any(each._has_work() for each in self._kin()[1:] if isinstance(each, Files)):
+                raise HeadwaterError(
+                    "an earlier stream still has files of this set open. Keep one stream for all "
+                    "epochs, or call close() on the earlier one, whose open files then begin again"
+                )
+        return super().begin_iteration()
+
+    def take_rows(self, iteration: Iteration | None = None) -> tuple[list[Any], Stubs]:
+        """The whole site's batch. It is empty at the data's end."""
+        self._check_caller()
+        self._follow_site()
+        while True:
+            with self._lock:
+                lines = self._next_lines() if self._has_work() else []
+                if lines or self._has_work():
+                    return self._hand_out_lines(lines, iteration)
+            if not self._wait():
+                return self._hand_out_lines([], iteration)
+            with self._lock:
+                self._open_files()
+
+    def before_plan(self, stubs: Stubs) -> None:
+        with self._lock:
+            lines = {*stubs[:, LINE].tolist()}
+            self._plan(Counter(map(self._file_of.get, lines)))
+
+    def skip(self, stubs: Stubs) -> None:
+        """A file that the library has been told ends comes again."""
+        for file in self._planned:
+            self._drop_lines(file)
+            self._files.remove(file)
+            self._give_back(file.handle)
+        self._planned = []
+        super().skip(stubs)
+
+    def _next_lines(self) -> list[Line]:
         self._end_barred_files()
         self._open_files()
-        while len(reading.ready) < self._rows:
-            if len(reading.skipped) >= (MOST_SKIPS if reading.fronts or reading.ready else 1):
+        ready, fronts = self._ready, self._fronts
+        while len(ready) < self._most_rows:
+            if len(self._skipped) >= (MOST_SKIPS if fronts or ready else 1):
                 self._retry_skipped()
-            elif reading.fronts:
-                reading.ready.append(line := reading.fronts.popleft())
-                if not self._read_on(line.file):
+            elif fronts:
+                ready[line := fronts.popleft()] = None
+                if not self._read_on(self._file_of[line]):
                     self._open_files()  # Before the step, so the library knows whether more follow.
             else:
                 break
-        lines = [reading.ready.popleft() for _ in range(min(self._rows, len(reading.ready)))]
-        self._lines_ahead += lines
+        lines = [*itertools.islice(ready, self._most_rows)]
+        self._ready = dict.fromkeys(itertools.islice(ready, self._most_rows, None))
+        return lines
+
+    def _hand_out_lines(
+        self, lines: list[Line], iteration: Iteration | None
+    ) -> tuple[list[Any], Stubs]:
         self.has_run_out = not lines
-        return [line.row for line in lines]
+        fills = [*itertools.islice(itertools.cycle(lines), max(0, self._fewest_rows - len(lines)))]
+        rows = [*map(self._rows.get, lines), *(copy(self._rows[each]) for each in fills)]
+        files = [self._file_of[each] for each in lines + fills]
+        columns = [each.index for each in files], [each.place for each in files], lines + fills
+        return rows, self._hand_out(0, np.array(columns, np.int64).T, iteration)
 
-    def receive_next(self, count: int) -> None:
-        """It counts rows. If fewer were taken, the loop has them several times."""
-        with self._lock:
-            if len(self._lines_ahead) < count:
-                for file in dict.fromkeys(line.file for line in self._lines_ahead):
-                    self._doubt(file.taken)
-            self._lines += self._lines_ahead[:count]
-            del self._lines_ahead[:count]
-            self._note_receiver()
-
-    def repeat_last_row(self, count: int) -> None:
-        """So many more ranks train it, since they would have none."""
-        for _ in range(count):
-            self._doubt(self._lines[-1].file.taken)
-
-    def return_rows_ahead(self) -> None:
-        self._reading.ready.extendleft(reversed(self._lines_ahead))
-        self._lines_ahead = []
-
-    def remains(self) -> bool:
-        self._end_last_step()
-        if self._lines and self.has_run_out:
-            raise self._needs_step()
-        self._pass_over_failed()
-        return super().remains()
-
-    def is_in_step(self) -> bool:
-        return bool(self._lines)
-
-    def before_plan(self) -> None:
-        """The plan depends on the files that the step ends."""
-        with self._lock:
-            self._check_step()
-            for file, count in Counter(line.file for line in self._lines[: self._trained]).items():
-                ends = count == file.untrained and file not in self._planned + self._reading.failed
+    def _plan(self, counts: Counter[File | None]) -> None:
+        """For a step with so many rows of each file."""
+        for file, count in counts.items():
+            if file and file not in self._planned:
+                ends = count == file.untrained and not file.has_failed
                 self._planned += [file] * ends
                 if self._sampler:
-                    self._sampler.begin(file.taken.id)
-                    self._sampler.use(file.taken.id if ends else 0)
+                    self._sampler.begin(file.handle)
+                    self._sampler.use(file.handle if ends else 0)
 
-    def _use_received(self) -> None:
-        self.before_plan()
-        for line in pop(self._lines, self._next_step()):
-            line.file.untrained -= 1
-        for file in self._planned:
-            self._ahead.remove(file.taken)
+    def _use(self, stubs: Stubs) -> None:
+        lines = stubs[:, LINE].tolist()
+        files = [self._file_of.pop(each, None) for each in lines]
+        self._plan(counts := Counter(files))
+        for file, count in counts.items():
+            if file:
+                file.untrained -= count
+        for line in lines:
+            self._rows.pop(line, None)
+        if None in counts:  # A step holds them already.
+            again = stubs[[each is None for each in files]]
+            while len(again):  # A file is listed as often as any of its rows is repeated.
+                self.doubt(again)
+                again = np.delete(again, np.unique(again[:, LINE], return_index=True)[1], axis=0)
+        self._files = [each for each in self._files if each not in self._planned]
         self._planned = []
         self._retry_skipped()
 
-    def _reached(self, most: int) -> int:
-        return len(self._lines)
-
-    def _skip_received(self, which: slice) -> None:
-        again = []
-        for line in self._pop_lines(which):
-            line.skips += 1
-            if line.skips < (MOST_TRIES if self.site._tokens else MOST_SKIPS):
-                again.append(line)
-            else:
-                line.file.untrained -= 1
-                self._fail(line.file)
-        if again:
-            self._reading.skipped.append(again)
+    def _return(self, out: Out, is_try: bool) -> None:
+        left = dict.fromkeys(out.stubs[out.is_untrained, LINE].tolist())
+        if not (lines := [each for each in left if each in self._rows]):
+            return
+        if not is_try:
+            self._put_first(lines)
+            return
+        self._skipped.append(lines)
+        self._skips.update(lines)
+        for line in lines:
+            if self._skips[line] >= (MOST_TRIES if self.register.steps else MOST_SKIPS):
+                file = self._file_of.pop(line)
+                file.untrained, file.has_failed = file.untrained - 1, True
+                del self._rows[line]
 
     def _retry_skipped(self) -> None:
-        while self._reading.skipped:
-            self._reading.ready.extendleft(reversed(self._reading.skipped.pop()))
+        skipped, self._skipped = self._skipped, []
+        self._put_first([line for lines in skipped for line in lines])
+        self._skips = Counter({x: count for x, count in self._skips.items() if x in self._rows})
 
-    def _doubted(self) -> list[Taken]:
-        return [*dict.fromkeys(line.file.taken for line in self._lines)]
+    def _put_first(self, lines: list[Line]) -> None:
+        """It also leaves out those that a late ticket has named."""
+        kept = [each for each in (*lines, *self._ready) if each in self._rows]
+        self._ready.clear()
+        self._ready.update(dict.fromkeys(kept))
 
-    def _untrained(self, but_last: bool = False) -> list[Taken]:
-        lines = self._lines[self._trained :]
-        kept = lines[: (len(lines) - 1) // self._rows * self._rows] if but_last else lines
-        return [*dict.fromkeys(line.file.taken for line in kept)]
+    def _has_work(self) -> bool:
+        self._pass_over_failed()
+        return bool(self._files)
 
-    def _is_delivered(self) -> bool:
-        return self.has_run_out
+    def _let_go(self) -> None:
+        """Open files stay."""
 
-    def _return_undelivered(self) -> None:
-        """The next iteration goes on in the open files."""
-
-    def _with_loop(self) -> list[Any]:
-        return self._lines
-
-    def _hand_down(self, heir: Supply | None) -> None:
-        self.return_rows_ahead()
-        self._reading.ready.extendleft(reversed(self._pop_lines(slice(None))))
-        reading, files = self._reading, self._ahead
-        self._reading, self._ahead = Reading(), []
-        if isinstance(heir, Files) and heir._continues(self):
-            heir._reading, heir._ahead = reading, files
-            if files:
-                self.site._supplies.add(heir)
-        else:
-            self._return(files)
-
-    def _close_sampler(self, sampler: _native.Sampler) -> None:
-        """That gives back all files that it took, so it waits for a stream that may have some."""
-        samplers, self._closed_samplers = [sampler, *self._closed_samplers], []
-        for heir in self._kin()[1:]:
-            if isinstance(heir, Files) and heir._ahead and heir._identities == self._identities:
-                heir._closed_samplers += samplers
-                return
-        for each in samplers:
-            each.close()
-
-    def _continues(self, earlier: "Files") -> bool:
-        """A loop may make its function anew for each epoch. Any other gives other rows."""
-        is_remade = self._rows == earlier._rows and _code_of(self._read) == _code_of(earlier._read)
-        is_alike = is_remade or self._read == earlier._read
-        return is_alike and self._identities == earlier._identities and not self._ahead
-
-    def _pop_lines(self, which: slice) -> list[Line]:
-        """For a step that won't come. A file that the library has been told ends comes again."""
-        lines = [line for line in pop(self._lines, which) if line.file not in self._planned]
-        for file in self._planned:
-            self.return_ahead(file.taken)
-        self._planned = []
-        return lines
+    def _drop_lines(self, file: File) -> None:
+        for line in [line for line, its in self._file_of.items() if its is file]:
+            del self._rows[line], self._file_of[line]
+        self._fronts = deque(line for line in self._fronts if line in self._rows)
+        self._put_first([])
+        file.untrained = 0
 
     def _end_barred_files(self) -> None:
-        """The rows that the loop has stay with it."""
-        reading, sampler = self._reading, self._sampler
-        if not (files := [line.file for line in reading.fronts]):
+        if not (files := [self._file_of[line] for line in self._fronts]):
             return
-        own = [bool(sampler and sampler.is_barred(file.taken.id)) for file in files]
-        for file in compress(files, self._from_first_rank(np.array(own, np.int64))):
-            for lines in reading.fronts, reading.ready, *reading.skipped:
-                kept = [line for line in lines if line.file is not file]
-                file.untrained -= len(lines) - len(kept)
-                lines.clear()
-                lines.extend(kept)
-            self._fail(file)
+        own = [bool(self._sampler and self._sampler.is_barred(each.handle)) for each in files]
+        for file in itertools.compress(files, self._from_first_rank(np.array(own, np.int64))):
+            self._drop_lines(file)
+            file.has_failed = True
 
     def _open_files(self) -> None:
         self._pass_over_failed()
-        while len(self._reading.fronts) < self._at_once and (taken := self.take(may_wait=True)):
-            file = File(taken, _rows_of(self._read, int(taken.indices[0])))
+        while len(self._fronts) < self._at_once and (drawn := self._draw(may_wait=False)).handle:
+            index, place = drawn.samples[0].tolist()
+            self._files.append(
+                file := File(drawn.handle, index, place, _rows_of(self._read, index))
+            )
+            self.register.holding.add(self)
             self._empty = 0 if self._read_on(file) else self._empty + 1
             if self._empty:
-                self._fail(file)
+                file.has_failed = True
                 self._pass_over_failed()
                 if self._empty >= MOST_EMPTY:
                     raise HeadwaterError(
@@ -247,29 +235,21 @@ class Files(Supply):
 
     def _read_on(self, file: File) -> bool:
         try:
-            self._reading.fronts.append(Line(next(file.reader), file))
+            row = next(file.reader)
         except StopIteration:
             return False
         except BaseException:  # It ends the reader too.
-            self._fail(file)
+            file.has_failed = True
             raise
+        self._fronts.append(line := next(self._numbers))
+        self._rows[line], self._file_of[line] = row, file
         file.untrained += 1
         return True
 
-    def _fail(self, file: File) -> None:
-        if file not in self._reading.failed:
-            self._reading.failed.append(file)
-
     def _pass_over_failed(self) -> None:
-        for file in [each for each in self._reading.failed if not each.untrained]:
-            self._reading.failed.remove(file)
-            self._ahead.remove(file.taken)
-            self._pass_over(file.taken)
-
-
-def _code_of(read: object) -> object:
-    read = getattr(read, "func", read)
-    return getattr(read, "__code__", type(read))
+        for file in [each for each in self._files if each.has_failed and not each.untrained]:
+            self._files.remove(file)
+            self._give_back(file.handle, is_try=True)
 
 
 def _rows_of(read: Callable[[int], Iterable[Any]], index: int) -> Iterator[Any]:

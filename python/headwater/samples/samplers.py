@@ -1,33 +1,19 @@
 """What a loop iterates over to get its part of the run's data."""
 
-import weakref
 from collections.abc import Iterator
-from typing import Generic, TypeVar
+from typing import Generic
 
-from headwater.samples.deliveries import (
-    Delivery,
-    calling_loader,
-    follow_prefetchers,
-    is_cycled,
-    is_resuming,
-)
+from headwater.errors import HeadwaterError
 from headwater.samples.files import Files
 from headwater.samples.supply import Supply
-
-Row = TypeVar("Row")
-Part = tuple[int, int]  # Of a site's batch: which one, and of how many.
-
-
-class Reader:
-    """Lives as long as the generator that holds it."""
+from headwater.samples.tickets import INDEX, Row, Rows, indices_of, stubs_in
 
 
 class Sampler:
     """With several ranks, all make the same calls at the same points of the loop."""
 
-    def __init__(self, supply: Supply, part: Part) -> None:
+    def __init__(self, supply: Supply) -> None:
         self._supply = supply
-        self._part, self._parts = part
 
     @property
     def passes_done(self) -> list[int]:
@@ -38,9 +24,11 @@ class Sampler:
         """Waits until the run has samples for this site, or has none left in any pass."""
         return self._supply.remains()
 
-    def give_back(self) -> None:
-        """The loop has skipped what it got since its last step, and wants that trained later."""
-        self._supply.give_back()
+    def give_back(self, *batches: object) -> None:
+        """The loop has skipped these batches or tickets. They come again after the next step."""
+        if not batches:
+            raise HeadwaterError("say what the loop has skipped, as in batches.give_back(batch)")
+        self._supply.register.give_back(stubs_in(batches))
 
     def close(self) -> None:
         """Gives back all that no step holds, and asks for no more. Leaving does that too."""
@@ -53,40 +41,17 @@ class Sampler:
     def load_state_dict(self, state: object) -> None:
         pass
 
-    def _turns(self, loader: Delivery | None = None) -> Iterator[None]:
-        """Ends any earlier iteration, and goes on until a later one ends this one.
-
-        Within one iteration of a loader, its sampler may begin several. They count as one.
-        """
-        begun = loader.iterations if loader else {}
-        if is_cycled(self._supply):
-            begun[self._supply] = self._supply.iteration
-        elif begun.get(self._supply) != self._supply.iteration:
-            begun[self._supply] = self._supply.begin_iteration()
-            follow_prefetchers(self._supply, loader)
-        number = begun[self._supply]
-        reader = loader or Reader()  # A loader may outlive its sampler's iteration.
-        self._supply.has_reader = weakref.ref(reader)
-        self._supply.has_ended = loader.has_ended if loader else lambda: True
-        while number == self._supply.iteration:
-            self._supply.end_left_iterations()
-            yield
-        raise self._supply.ended()
-
 
 class Batches(Sampler):
-    """Lists of indices, from `Site.batches`. It is also a `batch_sampler` for a DataLoader."""
+    """Lists of indices, from `Site.batches`. Each index is its own ticket."""
 
     def __iter__(self) -> Iterator[list[int]]:
-        supply, loader = self._supply, calling_loader()
-        for _ in self._turns(loader):
-            if not (taken := supply.take(may_wait=not supply.per_step)):
-                return
-            if loader:
-                loader.expect(supply, taken)
-            else:
-                supply.receive(taken)
-            yield taken.indices[self._part :: self._parts].tolist()
+        supply, iteration = self._supply, self._supply.begin_iteration()
+        try:
+            while len(own := supply.take(iteration)[supply.own]):
+                yield indices_of(own[:, INDEX].tolist(), own)
+        finally:
+            iteration.is_dropped = True
 
 
 class Stream(Sampler, Generic[Row]):
@@ -94,14 +59,10 @@ class Stream(Sampler, Generic[Row]):
 
     _supply: Files
 
-    def __iter__(self) -> Iterator[list[Row]]:
-        files, may_resume = self._supply, True
-        for _ in self._turns():
-            if not (rows := files.take_rows()):
-                return
-            if may_resume := may_resume and is_resuming():
-                files.return_rows_ahead()
-            files.receive_next(len(rows))
-            if len(rows) < self._parts and not may_resume:
-                files.repeat_last_row(self._parts - len(rows))
-            yield rows[self._part :: self._parts] or rows[-1:]
+    def __iter__(self) -> Iterator[Rows[Row]]:
+        files, iteration = self._supply, self._supply.begin_iteration()
+        try:
+            while (taken := files.take_rows(iteration))[0]:
+                yield Rows(taken[0][files.own], taken[1][files.own])
+        finally:
+            iteration.is_dropped = not files.is_mirrored

@@ -1,47 +1,46 @@
-"""Follows each batch from the library to the step that trains it.
+"""Hands the library's batches to the loop, and takes back those that no step has named.
 
-A step holds only batches that reached the loop in its current iteration. Only a site's first rank
-asks the library. It tells the others what it got.
+Only the loop's word makes a sample done, and a ticket stays good after its batch was taken back.
+So the time at which that happens decides only whether a sample is repeated, never whether it is
+lost. Only a site's first rank asks the library. It tells the others what it got.
 """
 
 import enum
-import itertools
 import logging
+import secrets
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, NamedTuple, Protocol, TypeVar
-from weakref import WeakKeyDictionary
+from typing import NamedTuple
 
 import numpy as np
-import numpy.typing as npt
 
 from headwater import _native
 from headwater.data import Data
 from headwater.errors import HeadwaterError
 from headwater.events import say
+from headwater.samples.register import Broadcast, Numbers, Register
+from headwater.samples.tickets import (
+    BATCH,
+    INDEX,
+    LINE,
+    NO_STUBS,
+    SERIAL,
+    SUPPLY,
+    WIDTH,
+    Stubs,
+    groups_of,
+)
 
-if TYPE_CHECKING:
-    from headwater.site import Site
-
-Numbers = npt.NDArray[np.int64]
-Thing = TypeVar("Thing")
-Identity = tuple[bytes | str, int]  # Of a set.
+Part = tuple[int, int]  # Of a site's batch: which one, and of how many.
 COMING_POLL_S = 0.001
 ENDING_POLL_S = 0.02
-
-_numbers = itertools.count()
-# The site's steps when it last left an iteration over the set with batches, but without a step.
-_left_at: "WeakKeyDictionary[Site, dict[Identity, int]]" = WeakKeyDictionary()
-# The sets whose last iteration was only a look, which was taken back. See `_what_is_left`.
-_looked_at: "WeakKeyDictionary[Site, set[Identity]]" = WeakKeyDictionary()
-
-
-class Broadcast(Protocol):
-    def __call__(self, numbers: Numbers, is_patient: bool = False) -> None:
-        """Overwrites them with the first rank's. A patient call outwaits a hub that is away."""
+PATIENT_POLLS = 250  # After these, a site that waits lets go of its other sets' batches.
+# A sampler that sorts a pool of batches may keep one back for so many steps, with no repeat.
+PATIENCE_STEPS = 256
+UNUSED_STEPS = 8  # After these, an iteration that the loop has dropped is taken back.
+MOST_STEPS_WITH_GAPS = 32
 
 
 class Outlook(enum.IntEnum):
@@ -53,75 +52,84 @@ class Outlook(enum.IntEnum):
     DONE = 3
 
 
-class Left(enum.IntEnum):
-    """The batches of an iteration that the loop will no longer train."""
-
-    NOTHING = 0
-    READ_AHEAD = 1
-    ALL = 2
-
-
 @dataclass(eq=False)
-class Taken:
-    id: int
-    indices: Numbers
+class Iteration:
+    newest_trained: int = 0  # A batch.
+    used_at: int = 0  # The site's steps when it last gave a batch, or one was trained.
+    has_run_out: bool = False
+    age: int = 0  # The others that have begun since it last gave a batch.
+    is_dropped: bool = False  # Python has closed it. Ranks see that at different times.
+
+    @property
+    def is_left(self) -> bool:
+        """A prefetcher that cycles begins anew before the loop has the last batch."""
+        return self.age > 1 if self.has_run_out else self.age > 0 or self.is_dropped
 
 
-class Answer(NamedTuple):
-    outlook: Outlook
-    is_idle: bool  # The site has no batch of these sets.
-    version: int
-    taken: Taken
+class Out:
+    """A batch that the loop was handed, and that steps don't hold whole."""
+
+    def __init__(self, handle: int, stubs: Stubs, iteration: Iteration) -> None:
+        self.handle, self.stubs, self.iteration = handle, stubs, iteration  # The library's id.
+        self.number, self.step = int(stubs[0, BATCH]), iteration.used_at
+        self.is_untrained = np.ones(len(stubs), bool)
+        self.is_open = self.is_untrained.copy()  # Neither trained nor given back.
+        self.is_untouched = True
+
+    @property
+    def is_overtaken(self) -> bool:
+        return self.number < self.iteration.newest_trained
+
+    @property
+    def is_gap(self) -> bool:
+        """Whether the loop may have forgotten to name it."""
+        return self.is_untouched and (self.is_overtaken or not self.iteration.newest_trained)
+
+
+class Drawn(NamedTuple):
+    handle: int
+    samples: Numbers  # Each row has an index and a place.
 
 
 class Supply:
-    """Every rank makes the same calls, unless it is `alone`. A batch has `least` to `size` samples.
+    """All ranks make the same calls, unless it is `alone`.
 
-    With `per_step`, a step holds only so many of the received batches, the oldest first.
+    The site's batch has `least` to `size` samples, of which this rank trains its `part`.
     """
-
-    _READ_AHEAD_CURE = "Pass per_step=, with the number of batches in each optimizer step"
 
     def __init__(
         self,
-        site: "Site",
+        register: Register,
         data: Data | Sequence[Data],
         size: int,
         *,
         least: int = 1,
-        per_step: int = 0,
+        part: Part = (0, 1),
+        from_thread: bool = False,
         alone: bool = False,
         only_if_known: bool = False,
     ) -> None:
-        self.site, self._number = site, next(_numbers)
+        self.register, self._host, self._lock = register, register.host, register.lock
         self._sets = list(data) if isinstance(data, Sequence) else [data]
         if not all(isinstance(each, Data) for each in self._sets):
             raise HeadwaterError("give a headwater.Data, such as Data.of(rows), or a list of them")
-        self._identities = [(each.content or each.name, each.size) for each in self._sets]
+        self._identities = frozenset((x.content or x.name, x.size) for x in self._sets)
         self._size, self._least, self._only_if_known = size, least, only_if_known
-        self._tell = None if alone else site._broadcast_for((self._sets, size, least), per_step > 0)
-        self._asks = alone or site._rank == 0
-        self._lock = threading.RLock()  # A loader's thread may take batches during a step.
-        self._ahead: list[Taken] = []  # The loop has yet to get them.
-        self._received: list[Taken] = []
-        self._trained = 0  # So many of those, the oldest, wait for their step to be counted.
-        self._receivers: set[threading.Thread] = set()  # Since the last step.
+        self.own = slice(part[0], None, part[1])
+        self._thread, self._from_thread = threading.current_thread(), from_thread
+        self._tell = None if alone else self._broadcast()
+        self._asks = alone or not self._host.peers or self._host.peers.rank == 0
+        self.is_shared, self.is_mirrored = bool(self._tell), False
+        self._out: dict[int, Out] = {}  # By number.
+        self._serial = 1
+        self._iteration = Iteration()  # For a caller that has none of its own.
+        self._gaps = self._steps_with_gaps = 0
         self._is_closed = False
-        self.per_step = per_step
-        # So many of the newest received batches are known not to have reached the loop.
-        self.held_back: Callable[[], int] = int
-        self.on_receiving: Callable[[], None] = lambda: None
-        self._unreached: list[Taken] = []  # Those at the last step.
-        self.iteration = 0  # The number of the only one that may take batches.
-        self.has_reader: Callable[[], object] = lambda: True  # The loop still has that iteration.
-        self.has_ended: Callable[[], bool] = lambda: True  # For the loop too, if it has run out.
-        self._has_stepped = self.has_run_out = False  # In that iteration.
-        # How many batches the loop had left after a skip, which it may yet call give_back for.
-        self._left_by_skip: int | None = None
-        self._had_no_tokens = False  # In a step since the last batch.
-        self._has_failed_read = False  # Of which the other ranks don't know.
+        self.has_run_out = False
         self.is_over = False  # At the last request, the run had no sample left to train.
+        self.number = self._agreed(secrets.randbits(62))
         self._open()
+        register.supplies[self.number] = self
 
     @property
     def passes_done(self) -> list[int]:
@@ -135,43 +143,187 @@ class Supply:
         return bool(self._sampler and self._sampler.has_likeness(0))
 
     @property
-    def ahead(self) -> list[Taken]:
-        return [*self._ahead]
+    def holds_any(self) -> bool:
+        return bool(self._out)
 
-    def begin_iteration(self) -> int:
-        """Ends this site's earlier ones over these sets, and takes back all that no step holds."""
-        self._check_process()
+    def begin_iteration(self) -> Iteration:
+        self._check_caller()
+        with self._lock:
+            for each in {out.iteration for out in self._outs_of_kin()}:
+                each.age += 1
+        return Iteration()
+
+    def take(self, iteration: Iteration | None = None, may_wait: bool = True) -> Stubs:
+        """The whole site's batch. It is empty at the data's end."""
+        return self._hand_out(*self._draw(may_wait), iteration)
+
+    def remains(self) -> bool:
+        self._check_caller()
         self._follow_site()
-        for supply in self._kin():
-            with supply._lock, supply._sparing_open_step(supply is self):
-                supply._end_iteration(self)
-        return self.iteration
+        self._host.end_open_step()
+        with self._lock:
+            for each in {out.iteration for out in self._outs_of_kin()}:
+                each.age += each.has_run_out
+            has_work = any(each._has_work() for each in self._kin())
+        return bool(self._agreed(has_work)) or self._wait(is_loop=True)
 
-    def end_left_iterations(self) -> None:
-        """Takes back what the loop has left of other sets, before it gets a batch of these.
+    def check(self) -> None:
+        if self._steps_with_gaps >= MOST_STEPS_WITH_GAPS:
+            raise HeadwaterError(
+                f"each of the last {MOST_STEPS_WITH_GAPS} steps has left out a batch. If the loop "
+                "skips so many on purpose, call give_back with each. If it accumulates, name all "
+                "of a step's batches, as in site.training(list_of_batches)"
+            )
 
-        The first rank decides, since each rank drops its iterators in its own time.
+    def whole_batches(self, own: Stubs) -> dict[int, Stubs] | None:
+        """The site's batches, if these are this rank's whole part of each."""
+        found = {}
+        for batch, stubs in groups_of(own, BATCH):
+            out = self._out.get(batch)
+            if not (out and np.array_equal(out.stubs[self.own, SERIAL], stubs[:, SERIAL])):
+                return None
+            found[batch] = out.stubs
+        return found
+
+    def before_plan(self, stubs: Stubs) -> None:
+        """Comes before the plan of the step that trains them."""
+
+    def use(self, stubs: Stubs, lacks_peers: bool = False) -> None:
+        """If it `lacks_peers`, the other ranks may have trained the rest of these batches."""
+        self._follow_site()
+        self._use(stubs)
+        has_moved_on = False
+        for out, positions in self._find(stubs):
+            out.is_untrained[positions] = out.is_open[positions] = out.is_untouched = False
+            iteration = out.iteration
+            iteration.newest_trained = max(iteration.newest_trained, out.number)
+            iteration.used_at = self.register.steps
+            has_moved_on |= not iteration.age
+            if lacks_peers:
+                self.doubt(out.stubs[out.is_open])
+            if not out.is_open.any():
+                self._return(self._out.pop(out.number), is_try=True)
+        for supply in self._kin() if has_moved_on else ():
+            supply._take_back(lambda out: out.iteration.age > 0)
+
+    def skip(self, stubs: Stubs) -> None:
+        """The library takes a batch back once the loop has had its say on all of it."""
+        for out, positions in self._find(stubs):
+            out.is_open[positions] = out.is_untouched = False
+            if not out.is_open[slice(None) if self.is_mirrored else self.own].any():
+                self._return(self._out.pop(out.number), is_try=True)
+
+    def doubt(self, stubs: Stubs) -> None:
+        """The next step may hold them, and makes none of them done. The ledger lists repeats."""
+        if self._sampler and len(stubs):
+            self._sampler.doubt_samples(np.unique(stubs[:, INDEX:LINE], axis=0))
+
+    def after_step(self) -> None:
+        def is_due(out: Out) -> bool:
+            if out.iteration.is_dropped and out.iteration.used_at < steps - UNUSED_STEPS:
+                return True
+            return out.step < steps - PATIENCE_STEPS and (out.is_overtaken or out.iteration.is_left)
+
+        steps = self.register.steps
+        self._take_back(is_due)
+        gaps = sum(each.is_gap for each in self._out.values())
+        self._steps_with_gaps = self._steps_with_gaps + 1 if gaps > self._gaps else 0
+        self._gaps = gaps
+        if not self._has_work():
+            self.register.holding.discard(self)
+
+    def close(self) -> None:
+        with self._lock:
+            if not (self._is_closed or self._host.has_left()):
+                self._follow_site()
+                self._take_back(lambda _: True)
+                if self._sampler:
+                    self._sampler.close()
+            self._is_closed = True
+            self.register.holding.discard(self)
+            self.register.supplies.pop(self.number, None)
+
+    def _has_work(self) -> bool:
+        return bool(self._out)
+
+    def _find(self, stubs: Stubs) -> list[tuple[Out, Numbers]]:
+        """The batches that are still out, with the positions of these in each."""
+        groups = groups_of(stubs, BATCH)
+        return [(self._out[at], own[:, SERIAL] - at) for at, own in groups if at in self._out]
+
+    def _hand_out(self, handle: int, samples: Numbers, iteration: Iteration | None) -> Stubs:
+        """`samples` has a stub's last columns."""
+        iteration = iteration or self._iteration
+        iteration.has_run_out = not len(samples)
+        if iteration.has_run_out:
+            return NO_STUBS
+        stubs = np.zeros((len(samples), WIDTH), np.int64)
+        stubs[:, INDEX : INDEX + samples.shape[1]] = samples
+        with self._lock:
+            first, self._serial = self._serial, self._serial + len(stubs)
+            stubs[:, SUPPLY], stubs[:, BATCH] = self.number, first
+            stubs[:, SERIAL] = np.arange(first, self._serial)
+            iteration.age, iteration.used_at = 0, self.register.steps
+            self._out[first] = Out(handle, stubs, iteration)
+            self.register.holding.add(self)
+        return stubs
+
+    def _take_back(self, is_due: Callable[[Out], bool]) -> None:
+        """The loop may have trained a batch that it passed by, so the ledger lists that one.
+
+        It has had a try at such a batch, and at one that it would otherwise get for ever.
         """
-        others = sorted(self.site._supplies.copy() - {self}, key=lambda each: each._number)
-        others = [each for each in others if each._has_all_ranks() and not each.per_step]
-        if self.per_step or not others:
-            return
-        found = np.array([each._what_is_left() for each in others], np.int64)
-        for supply, left in zip(others, self._from_first_rank(found), strict=True):
-            with supply._lock:
-                if left == Left.ALL:
-                    with supply._sparing_open_step():
-                        supply._take_back(heir=supply)
-                    self.site._has_doubted_batches = True
-                elif left == Left.READ_AHEAD:
-                    supply._return_undelivered()
+        for out in reversed([*filter(is_due, self._out.values())]):
+            del self._out[out.number]
+            if out.is_overtaken:
+                self.doubt(out.stubs[out.is_open])
+            was_in_vain = out.iteration.has_run_out and not out.iteration.newest_trained
+            self._return(out, is_try=out.is_overtaken or was_in_vain)
 
-    def take(self, may_wait: bool) -> Taken | None:
-        """None at the data's end. Others may yet give samples back, so it waits for those if it
-        may, and if no batch of this site's is untrained."""
-        versions, may_wait = set(), may_wait and self._has_all_ranks()
+    def _left_at_end(self) -> set[Out]:
+        """While a prefetcher has newer batches on their way, an overtaken one may be so too."""
+        outs = self._outs_of_kin()
+        left = {out for out in outs if out.iteration.is_left}
+        return {*outs} if all(out in left or out.is_overtaken for out in outs) else left
+
+    def _use(self, stubs: Stubs) -> None:
+        for batch, own in groups_of(stubs, BATCH):
+            if self._sampler:
+                handle = out.handle if (out := self._out.get(batch)) else 0
+                self._sampler.use_samples(handle, own[:, INDEX:LINE])
+
+    def _return(self, out: Out, is_try: bool) -> None:
+        self._give_back(out.handle, is_try)
+
+    def _give_back(self, handle: int, is_try: bool = False) -> None:
+        if self._sampler:
+            (self._sampler.pass_over if is_try else self._sampler.give_back)(handle)
+
+    def _let_go(self) -> None:
+        """The site that this one waits for may be waiting for these."""
+        for out in self._out.values():
+            self._give_back(out.handle)
+
+    def _kin(self) -> list["Supply"]:
+        """This one, and the site's others that have batches of any of its sets."""
+        others = self.register.holding.copy() - {self}
+        return [self, *(x for x in others if not self._identities.isdisjoint(x._identities))]
+
+    def _outs_of_kin(self) -> list[Out]:
+        return [out for each in self._kin() for out in each._out.values()]
+
+    def _wait(self, is_loop: bool = False) -> bool:
+        """Whether the run has more for this site."""
+        handle = self._draw(may_wait=True, is_loop=is_loop).handle
+        self._give_back(handle)
+        return bool(handle)
+
+    def _draw(self, may_wait: bool, is_loop: bool = False) -> Drawn:
+        """Others may yet give samples back, so it waits for those if the loop has none in hand."""
+        may_wait &= (is_loop or self._is_loops_thread) and (self.is_shared or not self._host.peers)
+        versions, waits = set(), 0
         while True:
-            outlook, is_idle, version, taken = self._ask()
+            outlook, has_left, is_idle, version, drawn = self._ask()
             versions.add(version)
             if outlook is Outlook.WAIT:
                 time.sleep(COMING_POLL_S)
@@ -179,312 +331,64 @@ class Supply:
             self.has_run_out, self.is_over = outlook is not Outlook.READY, outlook is Outlook.DONE
             if outlook is Outlook.READY:
                 break
-            if may_wait and not (self.per_step or self._ahead) and self._end_open_step():
+            if has_left:
+                with self._lock:
+                    left = self._left_at_end()
+                    for supply in self._kin():
+                        supply._take_back(left.__contains__)
                 continue
             if outlook is Outlook.DONE or not (may_wait and is_idle):
                 break
-            self.site._idle()
+            if (waits := waits + 1) == PATIENT_POLLS:
+                with self._lock:
+                    for supply in self.register.holding:
+                        supply._let_go()
+            self._host.end_open_step()
+            self._host.idle()
             time.sleep(ENDING_POLL_S)
-        if len(versions) > 1 and self._has_all_ranks():
-            self.site._after_wait()
-        return taken if outlook is Outlook.READY else None
+        if len(versions) > 1 and may_wait:
+            self._host.after_wait()
+        return drawn
 
-    def remains(self) -> bool:
-        self._end_last_step()
-        if self._received and self.has_run_out and not (self._ahead or self.per_step):
-            raise self._needs_step()
-        if any(each._holds_any() for each in self._kin()):
-            return True
-        taken = self.take(may_wait=True)
-        self.return_ahead()
-        return taken is not None
-
-    def is_in_step(self) -> bool:
-        """Whether the loop may be working on batches that no step holds yet."""
-        return self._in_hand() > 0
-
-    def receive(self, taken: Taken) -> None:
-        with self._lock:
-            if taken not in self._ahead:
-                raise self.ended()
-            self._ahead.remove(taken)
-            self._received.append(taken)
-            self.on_receiving()
-            self._note_receiver()
-
-    def receive_next(self, count: int) -> None:
-        """The loop has so many more batches, in the order in which they were taken."""
-        for taken in self._ahead[:count]:
-            self.receive(taken)
-
-    def return_ahead(self, taken: Taken | None = None) -> None:
-        """The loop won't get this batch, or by default any that it doesn't have."""
-        with self._lock:
-            returned = [each for each in self._ahead if taken in (None, each)]
-            self._ahead = [each for each in self._ahead if each not in returned]
-            self._return(returned)
-
-    def on_failed_read(self, taken: Taken) -> None:
-        with self._lock:
-            if self.site._rank_count > 1:
-                self.receive(taken)
-                self._has_failed_read = True
-            elif taken in self._ahead:
-                self._ahead.remove(taken)
-                self._pass_over(taken)
-
-    def on_training(self, steps: int) -> None:
-        """An optimizer has stepped. So many steps have yet to be counted, with that one."""
-        with self._lock:
-            if self.is_in_step() and self.has_reader():
-                _looked_at.get(self.site, set()).discard(self._identities[0])
-            self._has_stepped = True
-            self._trained = self._reached(steps * self.per_step)
-
-    def before_plan(self) -> None:
-        """Comes before the plan of a step that has tokens."""
-
-    def on_step(self, has_tokens: bool) -> None:
-        """Comes right before the library's step. A batch with no tokens goes with the next one."""
-        with self._lock:
-            self._has_stepped, self._left_by_skip = True, None
-            self._had_no_tokens = not has_tokens
-            if has_tokens:
-                self._check_step()
-                self._use_received()
-            if not self._holds_any():
-                self.site._supplies.discard(self)
-
-    def on_skipped_step(self, is_sure: bool = True) -> None:
-        """The site has seen that no step trains what the loop has, or at least not all of it."""
-        with self._lock:
-            for taken in () if is_sure else self._untrained():
-                self._doubt(taken)
-            self._skip(slice(self._trained, self._reached(self._trained + self.per_step)))
-            self._left_by_skip = self._in_hand()
-
-    def on_dropped_step(self, is_skip: bool) -> None:
-        """The steps that have yet to be counted never will be. The loop can see only a skip."""
-        with self._lock:
-            dropped, self._trained = self._trained, 0
-            self._skip(slice(dropped))
-            self._left_by_skip = self._in_hand() if is_skip else None
-
-    def give_back(self) -> None:
-        """The loop says so, perhaps of a step that the site has already seen it skip."""
-        with self._lock:
-            if not (self.per_step and self._may_be_at_skip()):
-                # A loop that accumulates may keep the gradients of all but the last.
-                for taken in self._untrained(but_last=True):
-                    self._doubt(taken)
-                self.on_skipped_step()
-            self._left_by_skip = None
-
-    def close(self) -> None:
-        with self._lock:
-            if not (self._is_closed or self.site._final):
-                self._take_back(heir=None)
-                if self._sampler and self._opened_at is self.site._native:
-                    self._close_sampler(self._sampler)
-            self._is_closed = True
-            self.site._supplies.discard(self)
-
-    def reads_ahead(self, who: str) -> HeadwaterError:
-        return HeadwaterError(
-            f"{who} takes these batches ahead of the loop, so the site can't see which step trains "
-            f"them. {self._READ_AHEAD_CURE}"
-        )
-
-    def ended(self) -> HeadwaterError:
-        if self._is_closed:
-            return HeadwaterError("these batches were closed; ask the site for new ones")
-        return HeadwaterError(
-            "a later iteration over these batches has ended this one; use one at a time"
-        )
-
-    def drop_read_ahead(self) -> None:
-        """The site is about to join again, and the loop has none of these batches."""
-        with self._lock:
-            self._take_back(heir=None)
-
-    def _close_sampler(self, sampler: _native.Sampler) -> None:
-        sampler.close()
-
-    def _needs_step(self) -> HeadwaterError:
-        return HeadwaterError(
-            "the pass can't end, since no step has followed this site's last batches. Step "
-            "the optimizer on them, even if they are fewer than usual"
-        )
-
-    def _end_last_step(self) -> None:
-        """Batches with no tokens wait for the next step. At the data's end, none comes."""
-        self._end_open_step()
-        if self._had_no_tokens and self.has_run_out:
-            self.on_skipped_step(is_sure=False)
-
-    def _end_open_step(self) -> bool:
-        """Whether there was one, and it has ended. All ranks must take part."""
-        if not (self._trained and self._has_all_ranks()):
-            return False
-        self.site._end_open_step()
-        return not self._trained
-
-    def _has_all_ranks(self) -> bool:
-        return self.site._rank_count == 1 or bool(self._tell)
-
-    def _kin(self) -> list["Supply"]:
-        """This one, and the site's others that have batches of any of its sets."""
-        sets = {*self._identities}
-        others = self.site._supplies.copy() - {self}
-        return [self, *(each for each in others if not sets.isdisjoint(each._identities))]
-
-    def _holds_any(self) -> bool:
-        return bool(self._ahead or self._received)
-
-    def _in_hand(self) -> int:
-        return max(0, len(self._received) - self.held_back())
-
-    def _may_be_at_skip(self) -> bool:
-        """The loop is past a skipped step once its own thread has got another batch."""
-        if self._left_by_skip is None:
-            return False
-        return self._in_hand() <= self._left_by_skip or bool(self._receivers - {_loops_thread()})
-
-    def _doubted(self) -> list[Taken]:
-        """Those that the loop may have gradients of. It may as well have dropped them."""
-        if self._received == self._unreached and not self.has_run_out:
-            return []
-        return self._received[: self._trained + self.per_step - 1 if self.per_step else None]
-
-    def _untrained(self, but_last: bool = False) -> list[Taken]:
-        """Those that the loop has worked on since an optimizer last stepped."""
-        untrained = self._received[self._trained : self._reached(self._trained + self.per_step)]
-        return untrained[:-1] if but_last else untrained
-
-    def _what_is_left(self) -> Left:
-        """A loop may also begin an iteration for each batch that it trains. It would get that batch
-        for ever, so of the iterations that had no step, only the first in a row counts as a look.
-        """
-        if self.has_reader() or self._is_delivered():
-            return Left.NOTHING
-        if not self._untrained():
-            return Left.READ_AHEAD
-        if not self._has_stepped:
-            looked_at = _looked_at.setdefault(self.site, set())
-            if self._identities[0] in looked_at:
-                return Left.READ_AHEAD
-            looked_at.add(self._identities[0])
-        return Left.ALL
-
-    def _is_delivered(self) -> bool:
-        """Whether the loop has got the whole iteration."""
-        return self.has_run_out and not self._ahead and self.has_ended()
-
-    def _return_undelivered(self) -> None:
-        self.return_ahead()
-
-    @contextmanager
-    def _sparing_open_step(self, goes_on: bool = True) -> Iterator[None]:
-        """What an optimizer has trained stays with its step, though others have yet to end that."""
-        spared = pop(self._with_loop(), slice(self._trained * (goes_on and not self.per_step)))
-        self._trained -= len(spared)
-        try:
-            yield
-        finally:
-            self._with_loop()[:0] = spared
-            self._trained += len(spared)
-
-    def _with_loop(self) -> list[Any]:
-        return self._received
-
-    def _end_iteration(self, heir: "Supply") -> None:
-        has_only_looked = bool(self._doubted()) and not self._has_stepped
-        left_at, steps = _left_at.setdefault(self.site, {}), self.site._steps
-        if has_only_looked and left_at.get(self._identities[0]) == steps:
-            self.on_skipped_step(is_sure=False)  # It would get the same batches for ever.
-        self._take_back(heir)
-        if has_only_looked:
-            if left_at.get(self._identities[0]) == steps - 1:
-                raise HeadwaterError(
-                    "this loop begins several iterations for each step, and each would begin with "
-                    "the batch of the one before. Keep one iter(batches), and call next on that"
-                )
-            left_at[self._identities[0]] = steps
-
-    def _take_back(self, heir: "Supply | None") -> None:
-        """Ends the iteration. The next one is that of `heir`."""
-        self.iteration += 1
-        self._has_stepped = self.has_run_out = self._has_failed_read = False
-        self._left_by_skip = None
-        self._receivers.clear()
-        for taken in self._doubted():
-            self._doubt(taken)
-        self._hand_down(heir)
-        self._trained = 0
-
-    def _hand_down(self, heir: "Supply | None") -> None:
-        self._return(self._received + self._ahead)
-        self._received, self._ahead = [], []
-
-    def _note_receiver(self) -> None:
-        self._receivers.add(_loops_thread())
-        self._had_no_tokens = False
-
-    def _check_step(self) -> None:
-        if self._has_failed_read:
-            error = HeadwaterError(
-                "this rank's read of a batch failed, and the other ranks can't see that. Skip such "
-                "a step on every rank, and call give_back() on each"
+    def _ask(self) -> tuple[Outlook, bool, bool, int, Drawn]:
+        self._check_caller()
+        self._follow_site()
+        message = np.zeros(7 + 2 * self._size, np.int64)
+        head, pairs = message[:7], message[7:]
+        if self._sampler:
+            with self._lock:
+                outlook, handle, taken = self._sampler.take()
+                _say_warnings(self._sampler)
+                has_left = not handle and bool(self._left_at_end())
+                is_idle = not (handle or any(each._has_work() for each in self._kin()))
+            count, version = len(taken) // pairs.itemsize, self._host.version()
+            head[:] = self.number, outlook, has_left, is_idle, version, handle, count
+            pairs[:count] = np.frombuffer(taken, np.int64)
+        self._from_first_rank(message)
+        number, outlook, has_left, is_idle, version, handle, count = head.tolist()
+        if number != self.number:
+            raise HeadwaterError(
+                "this site's ranks are taking different batches. Take them at the same points of "
+                "the loop on every rank, and end an earlier thread before you begin another"
             )
-        elif self._receivers - {_loops_thread()} and not self.per_step:
-            error = self.reads_ahead("another thread")
-        else:
-            self._receivers.clear()
-            return
-        self._take_back(heir=self)
-        raise error
+        drawn = Drawn(handle, pairs[:count].reshape(-1, 2))
+        return Outlook(outlook), bool(has_left), bool(is_idle), version, drawn
 
-    def _use_received(self) -> None:
-        for taken in pop(self._received, self._next_step()):
-            if self._sampler:
-                self._sampler.use(taken.id)
-
-    def _next_step(self) -> slice:
-        count = min(self._trained, self.per_step or self._trained)
-        self._trained -= count
-        return slice(count)
-
-    def _skip(self, which: slice) -> None:
-        self._has_stepped, self._has_failed_read = True, False
-        self._skip_received(which)
-
-    def _skip_received(self, which: slice) -> None:
-        for taken in pop(self._received, which):
-            self._pass_over(taken)
-
-    def _reached(self, most: int) -> int:
-        """How many of the received batches the loop has worked on. `most` is for `per_step`."""
-        reached = self._in_hand()
-        self._unreached = self._received[reached:]
-        return min(reached, most) if self.per_step else reached
-
-    def _doubt(self, taken: Taken) -> None:
-        if self._sampler:
-            self._sampler.doubt(taken.id)
-
-    def _pass_over(self, taken: Taken) -> None:
-        if self._sampler:
-            self._sampler.pass_over(taken.id)
-
-    def _return(self, batches: list[Taken]) -> None:
-        """The library hands them out again in the same order."""
-        for taken in reversed(batches):
-            if self._sampler:
-                self._sampler.give_back(taken.id)
+    def _broadcast(self) -> Broadcast | None:
+        if not (peers := self._host.peers):
+            return None
+        request = self._sets, self._size, self._least, self._from_thread
+        if any(each != request for each in peers.gather(request)):
+            raise HeadwaterError(
+                "this site's ranks have different data, or ask for batches of different sizes. "
+                "Give every rank the whole data: the site splits each batch among them"
+            )
+        return peers.broadcast((self._identities, self._size) if self._from_thread else None)
 
     def _open(self) -> None:
-        self._opened_at = self.site._native
+        self._opened_at = self._host.library()
         self._sampler: _native.Sampler | None = None
+        self._out.clear()
         if self._asks:
             sets = [_described(each) for each in self._sets]
             likenesses = [each.likeness for each in self._sets]
@@ -497,54 +401,34 @@ class Supply:
 
     def _follow_site(self) -> None:
         """It may have loaded a state, and joined again."""
-        if self._opened_at is not self.site._native and not self._is_closed:
+        if self._opened_at is not self._host.library() and not self._is_closed:
             self._open()
 
-    def _check_process(self) -> None:
-        if self.site._is_forked:
-            raise HeadwaterError(
-                "a DataLoader's worker can't take batches. Pass site.batches(...) as the loader's "
-                "batch_sampler, and it hands them to its workers"
-            )
+    @property
+    def _is_loops_thread(self) -> bool:
+        return threading.current_thread() in (self._thread, self.register.loops_thread)
 
-    def _ask(self) -> Answer:
-        self._check_process()
+    def _check_caller(self) -> None:
+        if self._host.is_forked():
+            raise HeadwaterError(
+                "a DataLoader's worker can't take batches. Pass site.batches(...) to "
+                "headwater.loader, which hands them to its workers"
+            )
+        if self.is_shared and not (self._from_thread or self._is_loops_thread):
+            raise HeadwaterError(
+                "on several ranks, a thread other than the loop's can take only batches from "
+                "site.batches(..., from_thread=True)"
+            )
         if self._is_closed:
-            raise self.ended()
-        self._follow_site()
-        message = np.zeros(5 + self._size, np.int64)
-        head, samples = message[:5], message[5:]
-        if self._sampler:
-            with self._lock:
-                outlook, number, indices = self._sampler.take()
-                _say_warnings(self._sampler)
-                is_idle = not (indices or any(each._holds_any() for each in self._kin()))
-            head[:] = outlook, is_idle, self.site.version.number, number, len(indices) // 8
-            samples[: len(indices) // 8] = np.frombuffer(indices, np.int64)
-        self._from_first_rank(message)
-        outlook, is_idle, version, number, count = head.tolist()
-        taken = Taken(number, samples[:count])
-        if count:
-            with self._lock:
-                self._ahead.append(taken)
-                self.site._supplies.add(self)
-        return Answer(Outlook(outlook), bool(is_idle), version, taken)
+            raise HeadwaterError("these batches were closed; ask the site for new ones")
+
+    def _agreed(self, number: int) -> int:
+        return int(self._from_first_rank(np.array([number], np.int64))[0])
 
     def _from_first_rank(self, numbers: Numbers) -> Numbers:
         if self._tell:
             self._tell(numbers)
         return numbers
-
-
-def pop(things: list[Thing], which: slice) -> list[Thing]:
-    popped, things[which] = things[which], []
-    return popped
-
-
-def _loops_thread() -> threading.Thread:
-    """A thread that Python didn't start, such as autograd's on a GPU, works for the main one."""
-    thread = threading.current_thread()
-    return threading.main_thread() if isinstance(thread, threading._DummyThread) else thread
 
 
 def _say_warnings(sampler: _native.Sampler) -> None:

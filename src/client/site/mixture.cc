@@ -117,6 +117,15 @@ std::vector<std::uint64_t> Mixture::Keys() const {
   return keys;
 }
 
+data::Places Mixture::PlacesOf(std::span<const DataSample> samples) const {
+  data::Places places;
+  for (const DataSample& each : samples) {
+    if (each.set < parts_.size() && each.place < data::kNoEnd - 1)
+      data::Append(places[parts_[each.set].key], {each.place, each.place + 1});
+  }
+  return places;
+}
+
 std::vector<Mixture::Quota> Mixture::Plan(Stock& stock, double steps) const {
   std::vector<Quota> quotas;
   double giving = 0;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <span>
 #include <vector>
 
 #include "client/site/stock.h"
@@ -23,6 +24,8 @@ class Mixture {
   void Close(Stock& stock);
   [[nodiscard]] std::vector<std::uint64_t> PassesDone(const Stock& stock) const;
   [[nodiscard]] std::vector<std::uint64_t> Keys() const;
+  // It leaves out any that Take can't have given.
+  [[nodiscard]] data::Places PlacesOf(std::span<const DataSample> samples) const;
 
  private:
   struct Part {

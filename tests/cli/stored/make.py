@@ -55,7 +55,6 @@ def train(run, versions, commands=(), leap=1):
 
     def step():
         site, model, loader = next(turns)
-        next(loader)
         size = 1e-2 * (leap if site is sites[0] and site.version.number >= leaps_at else 1)
         model["dense"] += size * RANDOM.standard_normal(SHAPES["dense"], np.float32)
         model["quiet"] += 1e-6 * RANDOM.standard_normal(SHAPES["quiet"], np.float32)
@@ -64,7 +63,8 @@ def train(run, versions, commands=(), leap=1):
         if site is sites[0] or site.version.number % 3 == 0:
             site.report_loss(2.0)
         time.sleep(0.002)
-        site.step(100)
+        with site.training(next(loader)):
+            site.step(100)
 
     def make_versions():
         last = sites[0].version.number + versions
@@ -97,12 +97,15 @@ def leave_samples_in_every_state(run):
         batches = site.batches(Data.of(np.linspace(0, 1, 400).reshape(100, 4)), 4)
         for source, steps in [(batches, 2), (short, None), (long, 20)]:
             if source is short:
-                next(iter(batches))
-                next(iter(batches))
-                batches.give_back()
-            for _ in itertools.islice(source, steps):
+                _, skipped, trained = itertools.islice(batches, 3)
+                batches.give_back(skipped)
+                with site.training(trained):
+                    site.step(100)
+                batches.close()  # The ledger then lists the first as a repeat.
+            for batch in itertools.islice(source, steps):
                 model["dense"] += 1e-2 * RANDOM.standard_normal(SHAPES["dense"], np.float32)
-                site.step(100)
+                with site.training(batch):
+                    site.step(100)
         site.leave()
 
 

@@ -39,7 +39,8 @@ def main(name):
         for batch in itertools.islice(site.batches(Data("rows", 5000), 4), 1000):
             model["dense"] += 1e-2 * random.standard_normal((32, 64), np.float32)
             model["statistic"][:] = random.random(3)
-            site.step(len(batch))
+            with site.training(batch):
+                site.step(len(batch))
             time.sleep(0.003)
         site.leave()
         *_, last = (each for each in objects("ledger", run.folder) if each["judgements"])

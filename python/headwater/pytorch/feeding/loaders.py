@@ -3,12 +3,12 @@
 import dataclasses
 import logging
 import time
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager, nullcontext
-from copy import copy
-from itertools import cycle, islice
 from typing import Any
 
+import numpy as np
 from torch.utils.data import BatchSampler, IterableDataset, SequentialSampler
 
 from headwater.data import Data
@@ -21,6 +21,7 @@ from headwater.samples.content import Content, digest_in_worker, digest_of_rows
 from headwater.samples.files import Files
 from headwater.samples.likeness import Likeness
 from headwater.samples.supply import ENDING_POLL_S, Outlook, Supply
+from headwater.samples.tickets import INDEX, NO_STUBS, Stubs
 
 # A site that stops in the middle of a file leaves all of it to be trained again.
 FEWEST_FILES = 32
@@ -31,21 +32,17 @@ class Feed:
     """Stands in for a loader's sampler, or for its stream. Only the training loop gets the run's
     samples from it. Any other reader, such as a callback that shows a batch, gets the original's.
 
-    `count` gives the things that the supply counts in so many of the loop's batches. `reserve`
-    tries to set some aside for the next reading.
+    `take` gives some samples or rows, and their stubs. The loader keeps their order, and makes each
+    of the loop's batches from `size` of them. So the stubs can wait here, which they must, since
+    Accelerate may send a batch to other ranks, and sends only tensors.
     """
 
     def __init__(
-        self,
-        original: Any,
-        supply: Supply,
-        read: Callable[[], Iterator[Any]],
-        count: Callable[[int], int],
-        reserve: Callable[[], object],
+        self, original: Any, supply: Supply, take: Callable[[], tuple[list[Any], Stubs]], size: int
     ) -> None:
-        self._original, self.supply = original, supply
-        self._read, self._count, self._reserve = read, count, reserve
-        self._received_at: int | None = None  # The site's steps then.
+        self._original, self.supply, self._take, self._size = original, supply, take, size
+        self._ahead: deque[Any] = deque()  # The loop has yet to get them.
+        self._stubs = NO_STUBS  # Theirs.
         self._is_for_step = self._has_begun = self._was_read = self.has_one_iterator = False
 
     def __iter__(self) -> Iterator[Any]:
@@ -63,8 +60,7 @@ class Feed:
 
     @contextmanager
     def for_step(self) -> Iterator[None]:
-        if self._received_at == self.supply.site._steps:  # No step has followed those batches.
-            self.supply.on_skipped_step()
+        self.supply.register.on_skipped_step()  # If no step has followed the last batches.
         self._is_for_step = self._has_begun = True
         try:
             yield
@@ -74,11 +70,27 @@ class Feed:
     def receive(self, batches: int) -> None:
         if batches and not self._was_read:
             raise HeadwaterError(f"the Trainer's batches don't come from its loader; {TURN_OFF}")
-        self._received_at = self.supply.site._steps
-        self.supply.receive_next(self._count(batches))
+        count = batches * self._size
+        stubs, self._stubs = self._stubs[:count], self._stubs[count:]
+        for _ in stubs:
+            self._ahead.popleft()
+        if len(stubs) < count:  # Accelerate may have filled the last batch with repeats.
+            self.supply.doubt(stubs)
+        self.supply.register.name(stubs)
+
+    def _read(self) -> Iterator[Any]:
+        yield from [*self._ahead]  # The last epoch's loader had taken them.
+        while things := self._take_more():
+            yield from things
+
+    def _take_more(self) -> list[Any]:
+        things, stubs = self._take()
+        self._ahead += things
+        self._stubs = np.concatenate([self._stubs, stubs])
+        return things
 
     def look(self) -> Outlook:
-        if self._reserve():
+        if self._ahead or self._take_more():
             return Outlook.READY
         return Outlook.DONE if self.supply.is_over else Outlook.ENDING
 
@@ -224,21 +236,15 @@ class LeasedLoader:
         outer = self._loader.batch_sampler
         ranks = 1 if outer is self._batcher or outer.split_batches else outer.num_processes
         size = self._batcher.batch_size * ranks * self._dispatched * self.together
-        supply = Supply(self._site, data, size, least=size, alone=self._alone)
+        supply = Supply(self._site._tickets, data, size, least=size, alone=self._alone)
 
-        def indices() -> Iterator[int]:
+        def take() -> tuple[list[int], Stubs]:
             if len(self._loader.dataset) != data.size:
                 raise HeadwaterError(f"the training set has changed its length; {TURN_OFF}")
-            for ready in supply.ahead:  # Such as those that the last epoch's loader had taken.
-                yield from ready.indices.tolist()
-            while taken := supply.take(may_wait=False):
-                yield from taken.indices.tolist()
+            stubs = supply.take(may_wait=False)
+            return stubs[:, INDEX].tolist(), stubs
 
-        def reserve() -> object:
-            return supply.ahead or supply.take(may_wait=False)
-
-        sampler, together = self._batcher.sampler, self.together
-        self._feed = RowFeed(sampler, supply, indices, lambda count: count // together, reserve)
+        self._feed = RowFeed(self._batcher.sampler, supply, take, size // self.together)
         self._feed.has_one_iterator = self._loader.persistent_workers
         self._replace(self._batcher, sampler=self._feed)
 
@@ -270,7 +276,8 @@ class LeasedLoader:
     def _is_of_format_4(self, data: Data) -> bool:
         """The run goes on handing such a set out, or its done files would be trained again."""
         try:
-            with closing(Supply(self._site, data, 1, alone=True, only_if_known=True)) as supply:
+            supply = Supply(self._site._tickets, data, 1, alone=True, only_if_known=True)
+            with closing(supply):
                 return not supply.has_likeness
         except RefusedError:
             return False
@@ -286,20 +293,10 @@ class LeasedLoader:
             return rows_of(file, in_worker=workers > 0)
 
         size = (self._loader.batch_size or 1) * self._dispatched
-        whole = size * self.together if self.has_end else 1
-        files = Files(self._site, data, read, whole, at_once=max(workers, 1), alone=True)
-
-        def rows() -> Iterator[object]:
-            files.return_rows_ahead()  # The last epoch's loader had them ready.
-            while len(taken := files.take_rows()) == whole:
-                yield from taken
-            yield from [*taken, *map(copy, islice(cycle(taken), whole - len(taken)))]
-
-        def reserve() -> object:
-            files.return_rows_ahead()
-            return files.take_rows()
-
-        self._feed = FileFeed(stream, files, rows, lambda count: count * size, reserve)
+        whole, register = size * self.together, self._site._tickets
+        least = whole if self.has_end else 1
+        files = Files(register, data, read, whole, max(workers, 1), least=least, alone=True)
+        self._feed = FileFeed(stream, files, files.take_rows, size)
         self._replace(self._loader, dataset=self._feed, num_workers=0)
 
     def _replace(self, holder: object, **attributes: object) -> None:
