@@ -35,6 +35,8 @@ constexpr const char* VerdictName(Verdict verdict) {
       return "refused_quarantined";
     case Verdict::kRefusedRevoked:
       return "refused_revoked";
+    case Verdict::kRefusedFrozen:
+      return "refused_frozen";
     case Verdict::kPending:
       break;
   }

@@ -52,6 +52,7 @@ enum class Verdict {
   kRefusedRestored,     // Its work is from before `headwater restore`.
   kRefusedQuarantined,  // `headwater quarantine` has named its region.
   kRefusedRevoked,      // It holds work of a site whose credential was revoked.
+  kRefusedFrozen,       // It came after `drain --freeze`, or after a restore during a drain.
 };
 
 // Why work counts for less than its tokens ask for. Each factor is 1 unless that is a reason.

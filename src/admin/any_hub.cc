@@ -18,6 +18,7 @@ constexpr Duration kPause = 50ms;
 constexpr Duration kProofLasts = 3s;
 // A hub that has frozen must not use up a long timeout before the others have had a turn.
 constexpr Duration kFirstTurn = 10s;
+constexpr std::size_t kOrdersAtOnce = 32;
 
 bool MayPassElsewhere(const Error& error) {
   return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kCorrupt;
@@ -126,9 +127,9 @@ Result<proto::Answer> AnyHub::Ask(Proof proof, const proto::Question& question,
 Result<Voters> AnyHub::AskVoters() {
   proto::Question question;
   question.mutable_voters();
-  const auto answer = Ask(Proof::kMajority, question, proto::Answer::kElectorate);
+  const auto answer = Ask(Proof::kMajority, question, proto::Answer::kVoters);
   HW_TRY(answer);
-  return Voters{answer->electorate().voters().changes(), answer->electorate().voters().regions()};
+  return Voters{answer->voters().changes(), answer->voters().regions()};
 }
 
 Result<std::uint64_t> AnyHub::AskLedgerSize() {
@@ -137,6 +138,52 @@ Result<std::uint64_t> AnyHub::AskLedgerSize() {
   const auto answer = Ask(Proof::kMajority, question, proto::Answer::kFindings);
   HW_TRY(answer);
   return answer->findings().ledger_size();
+}
+
+Status AnyHub::Submit(std::list<proto::Order> orders, Duration patience, const OnWait& on_wait) {
+  const Result<std::uint64_t> seen = AskLedgerSize();
+  HW_TRY(seen);
+  for (proto::Order& order : orders) order.set_seen(*seen);
+  std::string cause;
+  while (!orders.empty()) {
+    const std::size_t open = orders.size();
+    const Status moved = Await(Clock::now() + patience, [&]() -> Result<bool> {
+      const Result<std::string> said = Repeat(orders);
+      if (!said.ok() && said.error().code != ErrorCode::kUnavailable) return said.error();
+      if (orders.size() < open) return true;
+      cause = said.ok() ? *said : said.error().message;
+      if (on_wait) on_wait(cause);
+      return false;
+    });
+    if (moved.ok()) continue;
+    if (moved.error().code != ErrorCode::kUnavailable) return moved;
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("it isn't done in time{}, though it may still take effect; see "
+                             "`headwater status`",
+                             cause.empty() ? "" : " (" + cause + ")")};
+  }
+  return {};
+}
+
+Result<std::string> AnyHub::Repeat(std::list<proto::Order>& orders) {
+  std::string waits_for;
+  proto::Question question;
+  auto order = orders.begin();
+  for (std::size_t open = 0; open < kOrdersAtOnce && order != orders.end();) {
+    *question.mutable_order() = *order;
+    const auto answer = Ask(Proof::kMajority, question, proto::Answer::kOrder);
+    HW_TRY(answer);
+    const proto::OrderState& state = answer->order();
+    if (state.stage() == proto::OrderState::SETTLED) {
+      order = orders.erase(order);
+      continue;
+    }
+    if (state.stage() == proto::OrderState::LATE) order->set_seen(state.ledger_size());
+    waits_for = state.waits_for();
+    ++order;
+    ++open;
+  }
+  return waits_for;
 }
 
 void AnyHub::Pause() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <optional>
 #include <string>
 
@@ -30,8 +31,12 @@ class AnyHub {
                             proto::Answer::KindCase expected);
   // With kMajority.
   Result<Voters> AskVoters();
-  // For a wish that must not count if it arrives after a later change. With kMajority.
-  Result<std::uint64_t> AskLedgerSize();
+
+  // Hears why an order is still open, after each question. Empty if that isn't known.
+  using OnWait = std::function<void(const std::string& cause)>;
+  // Repeats the orders until they are settled, as ledger/orders.h has it. Fails with kUnavailable
+  // if none is for as long as `patience`. One that was under way may then still take effect.
+  Status Submit(std::list<proto::Order> orders, Duration patience, const OnWait& on_wait = {});
 
   // Call between two questions about something that has yet to happen. A hub that is cut off would
   // never learn of it, so after a while this asks for the proof again.
@@ -47,6 +52,9 @@ class AnyHub {
  private:
   Status Dial(const HubFinder::Hub& found);
   Status Confirm();
+  Result<std::uint64_t> AskLedgerSize();
+  // Asks once for each of the first few, and removes those that are settled.
+  Result<std::string> Repeat(std::list<proto::Order>& orders);
 
   const ClusterFolder& cluster_;
   std::string region_;

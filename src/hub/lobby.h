@@ -45,15 +45,11 @@ class Lobby final : private HubView, private StripeView, private regional::SiteC
   Result<proto::Version> VersionAt(std::uint64_t /*number*/, Disk /*disk*/) override {
     return NotReady();
   }
-  Result<proto::History> History(const std::optional<proto::Wish>& /*wish*/) override {
-    return NotReady();
-  }
+  Result<proto::History> History() override { return NotReady(); }
   Result<proto::DataAnswer> Data(const proto::DataQuery& /*query*/, Disk /*disk*/) override {
     return NotReady();
   }
-  Result<proto::QuarantineList> Quarantine(const proto::QuarantineList& /*wishes*/) override {
-    return NotReady();
-  }
+  Result<proto::QuarantineList> Quarantined() override { return NotReady(); }
   Result<std::vector<std::string>> Manifests(std::uint64_t /*first_index*/, std::uint32_t /*most*/,
                                              Disk /*disk*/) override {
     return NotReady();
@@ -69,12 +65,9 @@ class Lobby final : private HubView, private StripeView, private regional::SiteC
     return NotReady();
   }
   Status Vouch() override { return NotReady(); }
-  Result<bool> Record(const proto::Evaluation& /*evaluation*/) override { return NotReady(); }
+  Result<proto::OrderState> Submit(const proto::Order& /*order*/) override { return NotReady(); }
   Result<Held> Hold(std::uint64_t /*version*/) override { return NotReady(); }
-  Result<proto::Answer::Electorate> Electorate(
-      const std::optional<proto::VoterWish>& /*wish*/) override {
-    return NotReady();
-  }
+  Result<proto::Voters> Electorate() override { return NotReady(); }
   [[nodiscard]] StripeId stripe() const override { return assignment_.stripe; }
   [[nodiscard]] std::vector<std::string> addresses() const override { return {}; }
   Result<std::vector<TensorSpec>> Tensors() override { return NotReady(); }

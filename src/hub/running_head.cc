@@ -16,6 +16,7 @@
 #include "hub/history_mark.h"
 #include "hub/life/head_life.h"
 #include "hub/machines/order_lines.h"
+#include "ledger/data_history.h"
 #include "monitor/ledger_search.h"
 #include "region/site_service.h"
 
@@ -59,7 +60,7 @@ class RunningHead final : private HubView, public StripeHost {
                   [this] { return assignment().peers.Roll(); },
                   [this] { return links_->witnesses().AwaitBriefly(); },
                   [this] { return links_->witnesses().present(); }});
-    options.live->Hear(head_->voter_desk().voters());
+    options.live->Hear(head_->voters());
     life_.OnProgress({.votes = head_->agreement().may_vote()});
     Take(links_->crew().TakeTurn().value());
     Run();
@@ -209,7 +210,7 @@ class RunningHead final : private HubView, public StripeHost {
     Control([&] {
       journal.SetWitness([&](std::uint64_t stamp, bool binds) {
         // After a change of voters, any hub may vote or have voted.
-        const Voters voters = head_->voter_desk().voters();
+        const Voters voters = head_->voters();
         if (voters.changes == 0 && !voters.has(options.self)) return;
         witnesses.Tell(stamp, journal.entries());
         if (binds) witnesses.Await();
@@ -288,7 +289,7 @@ class RunningHead final : private HubView, public StripeHost {
     SettleAll();
     has_turn_ = head_->has_turn();
     is_spared_ = head_->is_spared();
-    assignment().options.live->Hear(head_->voter_desk().voters());
+    assignment().options.live->Hear(head_->voters());
     if (shift_.region != nullptr) {
       shift_.region->SetOtherRegions(
           head_->agreement().ledger().ClaimsBeside(assignment().options.self));
@@ -419,10 +420,9 @@ class RunningHead final : private HubView, public StripeHost {
     });
   }
 
-  Result<proto::History> History(const std::optional<proto::Wish>& wish) override {
-    return Ask([this, wish]() -> Result<proto::History> {
+  Result<proto::History> History() override {
+    return Ask([this]() -> Result<proto::History> {
       if (!head_->serving()) return NotReady();
-      if (wish) HW_TRY(head_->history().Ask(*wish));
       Result<proto::History> history = head_->history().List();
       if (history.ok()) history->set_applied(head_->served().value().number);
       return history;
@@ -432,21 +432,21 @@ class RunningHead final : private HubView, public StripeHost {
   Result<proto::DataAnswer> Data(const proto::DataQuery& query, Disk disk) override {
     return Ask([this, query, disk]() -> Result<proto::DataAnswer> {
       if (!Serves(disk)) return NotReady();
-      return head_->data().Ask(query);
+      return AnswerOf(head_->agreement().ledger(), query);
     });
   }
 
-  Result<bool> Record(const proto::Evaluation& evaluation) override {
-    return Ask([this, evaluation]() -> Result<bool> {
-      if (!head_->serving()) return NotReady();
-      return head_->evaluations().Ask(evaluation);
+  Result<proto::OrderState> Submit(const proto::Order& order) override {
+    return Ask([this, order]() -> Result<proto::OrderState> {
+      if (OrderDesk::NeedsVersion(order) ? !head_->serving() : !recovered()) return NotReady();
+      return head_->Submit(order);
     });
   }
 
-  Result<proto::QuarantineList> Quarantine(const proto::QuarantineList& wishes) override {
-    return Ask([this, wishes]() -> Result<proto::QuarantineList> {
+  Result<proto::QuarantineList> Quarantined() override {
+    return Ask([this]() -> Result<proto::QuarantineList> {
       if (!recovered()) return NotReady();
-      return head_->quarantines().Ask(wishes);
+      return head_->agreement().ledger().quarantines().List();
     });
   }
 
@@ -520,7 +520,6 @@ class RunningHead final : private HubView, public StripeHost {
   Result<proto::Answer::Rest> Rest(const proto::Question::Rest& question) override {
     return Ask([this, question]() -> Result<proto::Answer::Rest> {
       if (shift_.region == nullptr) return NotReady();
-      if (question.has_wish()) head_->drains().Ask(question.wish());
       if (question.closes()) head_->AskToClose();
       const std::optional<Version>& served = head_->served();
       const std::optional<std::uint64_t> chosen = head_->agreement().ledger().version();
@@ -539,17 +538,13 @@ class RunningHead final : private HubView, public StripeHost {
     });
   }
 
-  Result<proto::Answer::Electorate> Electorate(
-      const std::optional<proto::VoterWish>& wish) override {
-    return Ask([this, wish]() -> Result<proto::Answer::Electorate> {
-      if (wish ? !head_->serving() || !head_->agreement().leader() : !recovered())
-        return NotReady();
-      if (wish) HW_TRY(head_->voter_desk().Ask(*wish));
-      proto::Answer::Electorate answer;
-      answer.mutable_voters()->set_changes(head_->voter_desk().voters().changes);
-      answer.mutable_voters()->set_regions(head_->voter_desk().voters().regions);
-      answer.set_waits_for(head_->voters_wait_for());
-      return answer;
+  Result<proto::Voters> Electorate() override {
+    return Ask([this]() -> Result<proto::Voters> {
+      if (!recovered()) return NotReady();
+      proto::Voters voters;
+      voters.set_changes(head_->voters().changes);
+      voters.set_regions(head_->voters().regions);
+      return voters;
     });
   }
 

@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "base/ids.h"
-#include "proto/manifest.pb.h"
+#include "proto/order.pb.h"
 
 namespace headwater {
 
@@ -16,10 +16,17 @@ inline bool IsDrained(const proto::Drains& drains, RegionId region) {
   return (drains.regions() & BitOf(region)) != 0;
 }
 
-// The wish that `regions` be drained or resumed, and the others stay as `known` has them.
-inline proto::Drains WishFor(proto::Drains known, std::uint64_t regions, bool drained) {
-  known.set_regions(drained ? known.regions() | regions : known.regions() & ~regions);
-  return known;
+inline bool IsFrozen(const proto::Drains& drains, RegionId region) {
+  return (drains.frozen() & BitOf(region)) != 0;
+}
+
+inline proto::Drains After(proto::Drains drains, const proto::Order::Drain& order) {
+  const std::uint64_t named = order.regions();
+  drains.set_regions(order.level() == proto::NOT_DRAINED ? drains.regions() & ~named
+                                                         : drains.regions() | named);
+  drains.set_frozen(drains.regions() &
+                    (drains.frozen() | (order.level() == proto::FROZEN ? named : 0)));
+  return drains;
 }
 
 }  // namespace headwater

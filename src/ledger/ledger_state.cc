@@ -29,6 +29,14 @@ void TakeWork(LedgerState& state, const proto::Manifest& manifest) {
   }
 }
 
+void TakeDrains(proto::Drains& drains, const proto::Manifest& manifest) {
+  if (manifest.has_drained() || manifest.has_frozen()) drains.set_changed_at(manifest.index());
+  if (manifest.has_frozen()) drains.set_frozen(manifest.frozen());
+  if (!manifest.has_drained()) return;
+  drains.set_regions(manifest.drained());
+  drains.set_time_s(manifest.time_s());
+}
+
 // Version 0 comes with or after the first grants, whose nonces are random.
 std::uint64_t LineageOf(const proto::Manifest& first) {
   std::uint64_t lineage = FromProto(first.parent()).low ^ first.time_s();
@@ -60,11 +68,7 @@ void LedgerState::Take(const proto::Manifest& manifest, const Digest& digest) {
   positions.Follow(manifest);
   TakeWork(*this, manifest);
   quarantines.Take(manifest);
-  if (manifest.has_drained()) {
-    drains.set_regions(manifest.drained());
-    drains.set_changed_at(manifest.index());
-    drains.set_time_s(manifest.time_s());
-  }
+  TakeDrains(drains, manifest);
   if (manifest.has_restore()) restores.push_back(manifest.version());
   TakeAttested(manifest, attested);
   if (manifest.has_model()) {

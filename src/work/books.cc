@@ -33,6 +33,7 @@ Verdict VerdictOf(const proto::Judgement& judgement) {
   if (judgement.cause() == proto::Judgement::RESTORED) return Verdict::kRefusedRestored;
   if (judgement.cause() == proto::Judgement::QUARANTINED) return Verdict::kRefusedQuarantined;
   if (judgement.cause() == proto::Judgement::REVOKED) return Verdict::kRefusedRevoked;
+  if (judgement.cause() == proto::Judgement::FROZEN) return Verdict::kRefusedFrozen;
   return Verdict::kRefusedStale;
 }
 

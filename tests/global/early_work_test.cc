@@ -51,8 +51,7 @@ TEST(EarlyWork, IsDroppedIfItsIncarnationWentToAnotherProcess) {
     PromisingRegion region;
     StripeOrders orders(context, {});
     StripeReports reports(1);
-    DataDesk data(context);
-    Contributor contributor(context, kNonce, region, orders, reports, data);
+    Contributor contributor(context, kNonce, region, orders, reports);
     for (const std::uint64_t nonce : nonces) {
       proto::Manifest manifest;
       proto::Grant& grant = *manifest.add_grants();

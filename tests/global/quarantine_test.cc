@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "base/convert.h"
+#include "global/leader/grants.h"
 #include "global/leader/manifests.h"
+#include "ledger/orders.h"
 
 namespace headwater {
 namespace {
@@ -28,15 +30,20 @@ class Quarantining : public testing::Test {
 
   [[nodiscard]] proto::Report Wish(const std::string& site, Quarantine::State state) const {
     proto::Report report;
-    report.mutable_quarantines()->set_changed_at(ledger_.quarantines().changed_at());
-    *report.mutable_quarantines()->add_entries() = MakeQuarantine(0, site, state);
+    (*report.add_orders() = QuarantineOrder(MakeQuarantine(0, site, state)))
+        .set_seen(ledger_.size());
     return report;
   }
 
-  void Hear(const proto::Report& report) {
+  void Hear(proto::Report report) {
     proto::Manifest manifest;
     AddRefusals(0, report, ledger_, 4, manifest);
-    AddQuarantines(report, ledger_, manifest);
+    ClusterConfig config;
+    config.regions.push_back({.replica = true});
+    HubRoster roster(config, Instant());
+    report.set_nonce(1);
+    roster.Take(0, report, Instant());
+    AddQuarantines(roster, ledger_, manifest);
     if (manifest.ByteSizeLong() > 0) Append(manifest);
   }
 
@@ -81,10 +88,8 @@ TEST_F(Quarantining, AnOrderOutweighsTrustAndTrustAHubsFinding) {
 
 TEST_F(Quarantining, HubsLeaveAnOperatorRoom) {
   proto::Report many = Wish("0", Quarantine::BROKEN);
-  for (std::size_t site = 1; site < kMostQuarantines; ++site) {
-    *many.mutable_quarantines()->add_entries() =
-        MakeQuarantine(0, std::to_string(site), Quarantine::BROKEN);
-  }
+  for (std::size_t site = 1; site < kMostQuarantines; ++site)
+    many.MergeFrom(Wish(std::to_string(site), Quarantine::BROKEN));
   Hear(many);
   EXPECT_EQ(ledger_.quarantines().List().entries_size(), kMostQuarantines / 2);
   Hear(Wish("oslo", Quarantine::ORDERED));

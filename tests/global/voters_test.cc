@@ -4,6 +4,7 @@
 #include "config/voter_change.h"
 #include "global/leader/voter_changer.h"
 #include "global/scripted_cluster.h"
+#include "ledger/orders.h"
 
 namespace headwater {
 namespace {
@@ -70,8 +71,7 @@ class VoterChangerTest : public testing::Test {
       report.set_current(true);
       report.set_whole_at(ledger_.size());
     }
-    reports_[0].mutable_voter_wish()->set_region(3);
-    reports_[0].mutable_voter_wish()->set_votes(true);
+    *reports_[0].add_orders() = VoteOrder(3, true);
   }
 
   void GrantToNewcomer(std::uint64_t nonce) {
@@ -153,9 +153,14 @@ TEST_F(VoterChangerTest, NoChangeCountsOnAHubThatDiedJustBeforeTheWish) {
 }
 
 TEST_F(VoterChangerTest, AWishFromBeforeAnotherChangeIsIgnored) {
-  config_.later_voters = Voters::Of({0, 1, 2}, 2);
+  ledger_.Append(Next(ledger_, {0, 1, 2}));
+  config_.later_voters = ledger_.seating().voters();
+  for (proto::Report& report : reports_) report.set_whole_at(ledger_.size());
   EXPECT_EQ(Run(), 0);
   EXPECT_FALSE(changer_.due());
+  reports_[0].mutable_orders(0)->set_seen(ledger_.size());
+  Run();
+  EXPECT_TRUE(changer_.due());
 }
 
 TEST_F(VoterChangerTest, AVoterThatTheFileLacksCountsAsDead) {

@@ -58,11 +58,12 @@ TEST(Drains, AHubWithASilentWorkerStillPassesWishesOn) {
   run.world().machine(asked).stripe_paused_until.at(1) = run.world().now() + std::chrono::hours(1);
   run.Pass(10);
   const proto::Drains before = run.ledger().drains();
-  proto::QuarantineList wishes = run.ledger().quarantines().List();
-  *wishes.add_entries() = MakeQuarantine(0, "", proto::Quarantine::ORDERED);
+  proto::Order resume = DrainOrder(kWholeRun, proto::NOT_DRAINED);
+  resume.set_seen(before.changed_at());
   EXPECT_TRUE(run.Until([&] {
-    run.head(asked).drains().Ask(WishFor(before, kWholeRun, /*drained=*/false));
-    std::ignore = run.head(asked).quarantines().Ask(wishes);
+    std::ignore = run.head(asked).Submit(resume);
+    std::ignore =
+        run.Ask(asked, QuarantineOrder(MakeQuarantine(0, "", proto::Quarantine::ORDERED)));
     return run.ledger().drains().changed_at() > before.changed_at() &&
            run.ledger().quarantines().At(0) == proto::Quarantine::ORDERED;
   }));
@@ -71,12 +72,13 @@ TEST(Drains, AHubWithASilentWorkerStillPassesWishesOn) {
 TEST(Drains, AWishThatComesLateChangesNothing) {
   ScriptedRun run({});
   ASSERT_TRUE(run.Advance(3));
-  const proto::Drains late = WishFor(run.ledger().drains(), kWholeRun, /*drained=*/true);
+  proto::Order late = DrainOrder(kWholeRun, proto::DRAINED);
+  late.set_seen(run.ledger().size());
   ASSERT_TRUE(run.Drain());
   run.Resume();
   ASSERT_TRUE(run.Advance(1));
   const std::uint64_t resumed_at = run.ledger().drains().changed_at();
-  run.head(1).drains().Ask(late);
+  ASSERT_TRUE(run.head(1).Submit(late).ok());
   ASSERT_TRUE(run.Advance(3));
   EXPECT_EQ(run.ledger().drains().changed_at(), resumed_at);
 }

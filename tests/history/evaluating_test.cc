@@ -25,10 +25,16 @@ std::vector<std::uint64_t> RecordedIds(const Ledger& ledger) {
   return ids;
 }
 
+Result<proto::OrderState> Submit(Head& hub, const proto::Evaluation& evaluation) {
+  proto::Order order;
+  *order.mutable_evaluation() = evaluation;
+  return hub.Submit(order);
+}
+
 bool Confirms(Head& hub, const proto::Evaluation& evaluation) {
   if (!hub.serving()) return false;
-  const Result<bool> recorded = hub.evaluations().Ask(evaluation);
-  return recorded.ok() && *recorded;
+  const Result<proto::OrderState> state = Submit(hub, evaluation);
+  return state.ok() && state->stage() == proto::OrderState::SETTLED;
 }
 
 TEST(Evaluating, FiguresAreRecordedOnceWhicheverHubDiesOnTheirWay) {
@@ -57,8 +63,8 @@ TEST(Evaluating, ARunAtRestRecordsManyAtOnceAndMakesNoVersion) {
   ScriptedRun run({});
   ASSERT_TRUE(run.Advance(3) && run.Drain());
   const std::uint64_t version = run.version();
-  EXPECT_FALSE(run.head(0).evaluations().Ask(EvaluationOf(version + 1, 1)).ok());
-  EXPECT_FALSE(run.head(0).evaluations().Ask({}).ok());
+  EXPECT_FALSE(Submit(run.head(0), EvaluationOf(version + 1, 1)).ok());
+  EXPECT_FALSE(Submit(run.head(0), {}).ok());
   std::set<std::uint64_t> waiting;
   while (waiting.size() < 200) waiting.insert(waiting.size());
   ASSERT_TRUE(run.Until([&] {
@@ -97,7 +103,7 @@ TEST(Milestones, TheVersionThatPassesEachMultipleIsPinnedWhoeverLeads) {
       EXPECT_TRUE(run.Until([&] { return run.Holds(region, version); })) << version;
   }
   EXPECT_GE(passed, 5);
-  EXPECT_TRUE(run.Wish(0, proto::Wish::RESTORE, run.kept().begin()->first).ok());
+  EXPECT_TRUE(run.Restore(0, run.kept().begin()->first).ok());
 }
 
 TEST(Milestones, AtTheirLimitNoneIsDroppedAndAnOperatorCanStillPin) {
@@ -106,8 +112,8 @@ TEST(Milestones, AtTheirLimitNoneIsDroppedAndAnOperatorCanStillPin) {
   while (run.version() < kMaxMilestones + 10) ASSERT_TRUE(run.Advance(10));
   EXPECT_EQ(run.kept().size(), kMaxMilestones);
   EXPECT_TRUE(run.ledger().health().milestones_are_full());
-  ASSERT_TRUE(run.Wish(0, proto::Wish::PIN, run.version() - 1).ok());
-  ASSERT_TRUE(run.kept().contains(1) && run.Wish(0, proto::Wish::UNPIN, 1).ok());
+  ASSERT_TRUE(run.Pin(0, run.version() - 1).ok());
+  ASSERT_TRUE(run.kept().contains(1) && run.Unpin(0, 1).ok());
   ASSERT_TRUE(run.Advance(3));
   EXPECT_FALSE(run.kept().contains(1));
   EXPECT_EQ(run.kept().size(), kMaxMilestones + 1);

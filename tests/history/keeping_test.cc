@@ -41,7 +41,7 @@ TEST(Keeping, DisksThatAreReplacedOneByOneAsEachHubLacksNothingLoseNoPin) {
   while (pins.size() < 20) {
     ASSERT_TRUE(run.Advance(2));
     pins.push_back(run.version() - 1);
-    ASSERT_TRUE(run.Wish(0, proto::Wish::PIN, pins.back()).ok());
+    ASSERT_TRUE(run.Pin(0, pins.back()).ok());
   }
   for (const RegionId region : {0, 1, 2}) {
     run.ReplaceDisk(region);

@@ -60,12 +60,12 @@ TEST_P(Flips, DuringStepsAndCheckpointsAreNeitherServedNorKept) {
     run.world().weather().flips = 0.02;
     ASSERT_TRUE(run.Advance(5));
     pins.push_back(run.head(0).served().value().number - 1);
-    const Status pinned = run.Wish(0, proto::Wish::PIN, pins.back());
+    const Status pinned = run.Pin(0, pins.back());
     ASSERT_TRUE(pinned.ok()) << pinned.error().message;
   }
   for (const VersionNumber pin : pins) {
     ASSERT_TRUE(run.Until([&] { return run.Holds(voters, pin); }));
-    const Status restored = run.Wish(0, proto::Wish::RESTORE, pin);
+    const Status restored = run.Restore(0, pin);
     ASSERT_TRUE(restored.ok()) << restored.error().message;
     ASSERT_TRUE(run.Advance(3));
   }

@@ -9,7 +9,7 @@ namespace {
 TEST(Repairs, APinThatIsBeingMendedIsNotCalledGone) {
   constexpr std::uint64_t kPin = ScriptedRun::kCheckpointEvery;
   ScriptedRun run({});
-  ASSERT_TRUE(run.Advance(kPin + 2) && run.Wish(0, proto::Wish::PIN, kPin).ok());
+  ASSERT_TRUE(run.Advance(kPin + 2) && run.Pin(0, kPin).ok());
   ASSERT_TRUE(run.Advance(4 * kPin) && run.Holds(0, kPin));
   Machine& machine = run.world().machine(0);
   World& world = run.world();

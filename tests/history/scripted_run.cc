@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "global/leader/history.h"
 #include "sim/marking_region.h"
 
 namespace headwater::sim {
@@ -22,15 +23,6 @@ ClusterConfig ConfigOf(const ScriptedRun::Options& options, const World& world) 
   config.checkpoint_every = ScriptedRun::kCheckpointEvery;
   config.history = options.history;
   return config;
-}
-
-bool Shows(const proto::History& history, const proto::Wish& wish) {
-  if (wish.kind() == proto::Wish::RESTORE)
-    return history.progress().restored_at() != wish.restored_at();
-  const auto entry = std::ranges::find(history.entries(), wish.version(),
-                                       [](const auto& each) { return each.version().number(); });
-  const bool pinned = entry != history.entries().end() && entry->pinned();
-  return wish.kind() == proto::Wish::PIN ? pinned && entry->stored() : !pinned;
 }
 
 }  // namespace
@@ -125,16 +117,22 @@ void ScriptedRun::Resume() {
     world_.region(region).drained = false;
 }
 
-Status ScriptedRun::Wish(RegionId region, proto::Wish::Kind kind, VersionNumber version) {
-  proto::Wish wish;
-  wish.set_kind(kind);
-  wish.set_version(version);
-  wish.set_restored_at(head(region).agreement().ledger().tip().restored_at);
+Result<proto::OrderState> ScriptedRun::Ask(RegionId region, proto::Order order) {
+  order.set_seen(chosen_.size());
+  return head(region).Submit(order);
+}
+
+Status ScriptedRun::Submit(RegionId region, proto::Order order) {
+  order.set_seen(head(region).agreement().ledger().size());
   Status status;
   const auto is_over = [&] {
-    status = head(region).history().Ask(wish);
-    if (!status.ok()) return status.error().code != ErrorCode::kUnavailable;
-    return Shows(*head(region).history().List(), wish);
+    const Result<proto::OrderState> state = head(region).Submit(order);
+    status = state.ok() ? Status() : state.error();
+    if (!state.ok()) return state.error().code != ErrorCode::kUnavailable;
+    if (state->stage() == proto::OrderState::LATE) order.set_seen(state->ledger_size());
+    const KeptVersions& kept = *head(region).agreement().ledger().tip().kept;
+    return state->stage() == proto::OrderState::SETTLED &&
+           (!order.pin().pinned() || IsStored(kept.at(order.pin().version()), world_.stripes()));
   };
   if (is_over() || Until(is_over) || !status.ok()) return status;
   return Error{ErrorCode::kUnavailable, "it isn't done in time"};

@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "ledger/orders.h"
 #include "sim/model_checker.h"
 #include "sim/whole_hub.h"
 
@@ -34,8 +35,20 @@ class ScriptedRun {
   // Until no work is left, and every running hub serves the last version.
   [[nodiscard]] bool Drain();
   void Resume();
-  // Repeats the wish as the command does, until the hub's list shows it or the hub refuses.
-  Status Wish(RegionId region, proto::Wish::Kind kind, VersionNumber version);
+  // Repeats the order as a command does, until it is settled and a pin is stored, or the hub
+  // refuses.
+  Status Submit(RegionId region, proto::Order order);
+  Status Pin(RegionId region, VersionNumber version) {
+    return Submit(region, PinOrder(version, true));
+  }
+  Status Unpin(RegionId region, VersionNumber version) {
+    return Submit(region, PinOrder(version, false));
+  }
+  Status Restore(RegionId region, VersionNumber version) {
+    return Submit(region, RestoreOrder(version));
+  }
+  // Hands the order to the hub once, from a sender that has seen the whole ledger.
+  Result<proto::OrderState> Ask(RegionId region, proto::Order order);
 
   void Start(RegionId region);
   void Kill(RegionId region) { world_.Kill(region); }

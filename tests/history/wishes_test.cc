@@ -6,7 +6,6 @@
 namespace headwater::sim {
 namespace {
 
-using proto::Wish;
 using testing::HasSubstr;
 
 constexpr std::uint64_t kEvery = ScriptedRun::kCheckpointEvery;
@@ -22,11 +21,11 @@ void Rot(ScriptedRun& run, RegionId region, VersionNumber version) {
 TEST(Wishes, AFinishedUnpinNeverActsAgain) {
   ScriptedRun run({});
   ASSERT_TRUE(run.Advance(kEvery + 4) && run.Drain());
-  ASSERT_TRUE(run.Wish(0, Wish::PIN, kEvery).ok());
+  ASSERT_TRUE(run.Pin(0, kEvery).ok());
   run.Pass(5);
   const std::uint64_t entries = run.ledger().size();
-  ASSERT_TRUE(run.Wish(0, Wish::UNPIN, kEvery).ok());
-  ASSERT_TRUE(run.Wish(1, Wish::PIN, kEvery).ok());
+  ASSERT_TRUE(run.Unpin(0, kEvery).ok());
+  ASSERT_TRUE(run.Pin(1, kEvery).ok());
   run.Pass(10);
   EXPECT_TRUE(run.kept().at(kEvery).pinned());
   EXPECT_EQ(run.ledger().size(), entries + 2);
@@ -35,17 +34,14 @@ TEST(Wishes, AFinishedUnpinNeverActsAgain) {
 TEST(Wishes, AnUnpinThatReachesTheLeaderLateUndoesNoLaterPin) {
   ScriptedRun run({.regions = 4});
   ASSERT_TRUE(run.Advance(kEvery + 4) && run.Drain());
-  ASSERT_TRUE(run.Wish(0, Wish::PIN, kEvery).ok());
+  ASSERT_TRUE(run.Pin(0, kEvery).ok());
   run.Pass(5);
   constexpr Duration kDelay = std::chrono::seconds(6);
   const Instant heard_at = run.world().now() + kDelay;
   for (RegionId peer = 0; peer < 3; ++peer) run.world().link(3, peer).delay = kDelay;
-  Wish unpin;
-  unpin.set_kind(Wish::UNPIN);
-  unpin.set_version(kEvery);
-  ASSERT_TRUE(run.head(3).history().Ask(unpin).ok());
-  ASSERT_TRUE(run.Wish(0, Wish::UNPIN, kEvery).ok());
-  ASSERT_TRUE(run.Wish(0, Wish::PIN, kEvery).ok());
+  ASSERT_TRUE(run.Ask(3, PinOrder(kEvery, false)).ok());
+  ASSERT_TRUE(run.Unpin(0, kEvery).ok());
+  ASSERT_TRUE(run.Pin(0, kEvery).ok());
   ASSERT_LT(run.world().now(), heard_at);
   const std::uint64_t entries = run.ledger().size();
   run.Pass(15);
@@ -56,26 +52,23 @@ TEST(Wishes, ACommandThatReachesItsHubLateUndoesNoLaterOne) {
   ScriptedRun run({});
   ASSERT_TRUE(run.Advance(kEvery + 4) && run.Drain());
   const auto set_state = [&](proto::Quarantine::State state, std::uint64_t seen) {
-    proto::QuarantineList wishes;
-    *wishes.add_entries() = MakeQuarantine(2, "", state);
-    wishes.set_changed_at(seen);
-    EXPECT_TRUE(run.head(0).quarantines().Ask(wishes).ok());
+    proto::Order order = QuarantineOrder(MakeQuarantine(2, "", state));
+    order.set_seen(seen);
+    EXPECT_TRUE(run.head(0).Submit(order).ok());
     run.Pass(5);
     return run.ledger().quarantines().At(2, "");
   };
   using Quarantine = proto::Quarantine;
-  ASSERT_TRUE(run.Wish(0, Wish::PIN, kEvery).ok());
+  ASSERT_TRUE(run.Pin(0, kEvery).ok());
   ASSERT_EQ(set_state(Quarantine::ORDERED, run.ledger().size()), Quarantine::ORDERED);
   const std::uint64_t seen = run.ledger().size();
-  ASSERT_TRUE(run.Wish(0, Wish::UNPIN, kEvery).ok() && run.Wish(0, Wish::PIN, kEvery).ok());
+  ASSERT_TRUE(run.Unpin(0, kEvery).ok() && run.Pin(0, kEvery).ok());
   ASSERT_EQ(set_state(Quarantine::NONE, run.ledger().size()), Quarantine::NONE);
   ASSERT_EQ(set_state(Quarantine::ORDERED, run.ledger().size()), Quarantine::ORDERED);
 
-  Wish unpin;
-  unpin.set_kind(Wish::UNPIN);
-  unpin.set_version(kEvery);
-  unpin.set_pins_at(seen);
-  ASSERT_TRUE(run.head(0).history().Ask(unpin).ok());
+  proto::Order unpin = PinOrder(kEvery, false);
+  unpin.set_seen(seen);
+  ASSERT_EQ(run.head(0).Submit(unpin)->stage(), proto::OrderState::LATE);
   EXPECT_EQ(set_state(Quarantine::NONE, seen), Quarantine::ORDERED);
   EXPECT_TRUE(run.kept().contains(kEvery) && run.kept().at(kEvery).pinned());
 }
@@ -97,10 +90,10 @@ TEST(Wishes, AVersionThatOnlyOneHubCanRebuildIsPinnedAndRestored) {
     ScriptedRun run({.striped = striped});
     VersionNumber recent = 0;
     ASSERT_NO_FATAL_FAILURE(LeaveOneHolder(run, recent));
-    const Status pinned = run.Wish(0, Wish::PIN, recent);
+    const Status pinned = run.Pin(0, recent);
     ASSERT_TRUE(pinned.ok()) << pinned.error().message;
     EXPECT_TRUE(run.Until([&] { return run.Holds(1, recent) && run.Holds(2, recent); }));
-    EXPECT_TRUE(run.Wish(1, Wish::RESTORE, recent).ok());
+    EXPECT_TRUE(run.Restore(1, recent).ok());
   }
 }
 
@@ -128,12 +121,12 @@ void ExpectAnUndoDespiteAWrongCheckpoint(bool momentum) {
   for (const bool striped : {false, true}) {
     for (const RegionId wrong : {0, 1}) {
       ScriptedRun run({.regions = 2, .replicas = 2, .striped = striped});
-      ASSERT_TRUE(run.Advance(kEvery + 2) && run.Wish(0, Wish::PIN, kEvery).ok());
+      ASSERT_TRUE(run.Advance(kEvery + 2) && run.Pin(0, kEvery).ok());
       run.Watch([&](RegionId /*region*/) { ForgeIfWritten(run, wrong, run.version(), momentum); });
       ASSERT_TRUE(run.Advance(2) && run.Drain());
       const VersionNumber undo = run.version();
       run.Watch([&](RegionId /*region*/) { ForgeIfWritten(run, wrong, undo, momentum); });
-      ASSERT_TRUE(run.Wish(0, Wish::RESTORE, kEvery).ok());
+      ASSERT_TRUE(run.Restore(0, kEvery).ok());
       ASSERT_TRUE(run.Until([&] { return run.Holds(0, undo) && run.Holds(1, undo); }));
       run.Watch([](RegionId /*region*/) {});
       const auto is_right = [&] {
@@ -144,7 +137,7 @@ void ExpectAnUndoDespiteAWrongCheckpoint(bool momentum) {
 
       EXPECT_TRUE(run.Until(is_right));
       EXPECT_EQ(run.head(1 - wrong).damage().found(), 0);
-      EXPECT_TRUE(run.Wish(wrong, Wish::RESTORE, undo).ok());
+      EXPECT_TRUE(run.Restore(wrong, undo).ok());
     }
   }
 }
@@ -165,8 +158,8 @@ TEST(Wishes, AWrongCheckpointThatTheOthersHaveCopiedIsNotRestored) {
     Disk::Payloads& payloads = run.world().machine(0).disk.stripes.at(1);
     if (payloads.contains(name)) Forge(payloads.at(name));
   });
-  ASSERT_TRUE(run.Wish(0, Wish::PIN, recent).ok());
-  const Status refused = run.Wish(1, Wish::RESTORE, recent);
+  ASSERT_TRUE(run.Pin(0, recent).ok());
+  const Status refused = run.Restore(1, recent);
   ASSERT_FALSE(refused.ok());
   EXPECT_THAT(refused.error().message, HasSubstr("other weights"));
   run.Pass(5);
@@ -179,7 +172,7 @@ TEST(Wishes, APinOfAVersionThatIsAboutToGoIsStored) {
   ASSERT_TRUE(run.Advance(4 * kEvery - 1));
   const VersionNumber oldest = run.head(3).history().List()->first_recent() + 1;
   for (RegionId peer = 0; peer < 3; ++peer) run.world().link(3, peer).delay = FromSeconds(4);
-  ASSERT_TRUE(run.Wish(3, Wish::PIN, oldest).ok());
+  ASSERT_TRUE(run.Pin(3, oldest).ok());
   EXPECT_TRUE(run.Until([&] { return run.Holds(0, oldest); }));
 }
 
@@ -188,11 +181,11 @@ TEST(Wishes, TheOnlyCopyOfAVersionIsNotRestoredIfItHasRotted) {
   ASSERT_TRUE(run.Advance(4 * kEvery + 2));
   Rot(run, 0, kEvery);
   ASSERT_EQ(run.head(0).damage().found(), 0);
-  const Status refused = run.Wish(0, Wish::RESTORE, kEvery);
+  const Status refused = run.Restore(0, kEvery);
   ASSERT_FALSE(refused.ok());
   EXPECT_THAT(refused.error().message, HasSubstr("damaged"));
   EXPECT_TRUE(run.Advance(5));
-  EXPECT_TRUE(run.Wish(0, Wish::RESTORE, 2 * kEvery).ok());
+  EXPECT_TRUE(run.Restore(0, 2 * kEvery).ok());
   EXPECT_TRUE(run.Advance(5));
 }
 
@@ -205,7 +198,7 @@ TEST(Wishes, ARottenVersionIsRepairedBeforeItIsRestored) {
   run.Watch([&](RegionId /*region*/) {
     restored_rot |= run.ledger().tip().restored_at != 0 && run.world().machine(1).disk.Flipped();
   });
-  EXPECT_TRUE(run.Wish(1, Wish::RESTORE, kEvery).ok());
+  EXPECT_TRUE(run.Restore(1, kEvery).ok());
   EXPECT_FALSE(restored_rot);
 }
 
@@ -213,25 +206,25 @@ TEST(Wishes, TheVersionThatUndoesASecondRestoreStays) {
   for (const std::uint32_t history : {0, 2}) {
     ScriptedRun run({.history = history});
     ASSERT_TRUE(run.Advance(4) && run.Drain());
-    for (const VersionNumber version : {2, 3}) ASSERT_TRUE(run.Wish(0, Wish::PIN, version).ok());
-    ASSERT_TRUE(run.Wish(0, Wish::RESTORE, 3).ok());
-    ASSERT_TRUE(run.Wish(0, Wish::UNPIN, 3).ok());
+    for (const VersionNumber version : {2, 3}) ASSERT_TRUE(run.Pin(0, version).ok());
+    ASSERT_TRUE(run.Restore(0, 3).ok());
+    ASSERT_TRUE(run.Unpin(0, 3).ok());
     run.Pass(3);
-    ASSERT_TRUE(run.Wish(0, Wish::RESTORE, 2).ok());
+    ASSERT_TRUE(run.Restore(0, 2).ok());
     run.Resume();
     ASSERT_TRUE(run.Advance(12 * kEvery));
-    EXPECT_TRUE(run.Wish(1, Wish::RESTORE, 3).ok()) << history;
+    EXPECT_TRUE(run.Restore(1, 3).ok()) << history;
   }
 }
 
 TEST(Wishes, TheVersionBeforeEachRestoreHasItsDigest) {
   ScriptedRun run({.striped = true});
   ASSERT_TRUE(run.Advance(4));
-  ASSERT_TRUE(run.Wish(0, Wish::PIN, 3).ok());
+  ASSERT_TRUE(run.Pin(0, 3).ok());
   run.world().weather().lateness = 0.1;  // Some jobs are slow.
   for (int turn = 0; turn < 40; ++turn) {
     ASSERT_TRUE(run.Advance(1));
-    ASSERT_TRUE(run.Wish(turn % 3, Wish::RESTORE, 3).ok());
+    ASSERT_TRUE(run.Restore(turn % 3, 3).ok());
     const VersionNumber restored_at = run.ledger().tip().restored_at;
     ASSERT_TRUE(run.Until([&] { return run.ledger().Attested(restored_at).has_value(); }));
     ASSERT_TRUE(run.ledger().Attested(restored_at - 1)) << turn;
@@ -241,14 +234,14 @@ TEST(Wishes, TheVersionBeforeEachRestoreHasItsDigest) {
 TEST(Wishes, ALeaderThatIsFarBehindStillRestores) {
   ScriptedRun run({.marks = 512});
   ASSERT_TRUE(run.Advance(4));
-  ASSERT_TRUE(run.Wish(0, Wish::PIN, 3).ok());
+  ASSERT_TRUE(run.Pin(0, 3).ok());
   const RegionId leader = run.head(0).agreement().leader().value();
   const RegionId other = (leader + 1) % 3;
   run.world().region(leader).bytes_per_s /= 1000;
   ASSERT_TRUE(run.Advance(20));
   ASSERT_EQ(run.head(other).agreement().leader(), leader);
   ASSERT_LT(run.head(leader).applied().value().number + 10, run.version());
-  ASSERT_TRUE(run.Wish(other, Wish::RESTORE, 3).ok());
+  ASSERT_TRUE(run.Restore(other, 3).ok());
   EXPECT_TRUE(run.ledger().Attested(run.ledger().tip().restored_at - 1));
   EXPECT_TRUE(run.Advance(3));
 }
@@ -257,19 +250,16 @@ TEST(Wishes, ALeaderThatIsFarBehindStillRestores) {
 void ExpectVersionsAfterARestore(bool bare_majority) {
   ScriptedRun run({});
   ASSERT_TRUE(run.Advance(4));
-  ASSERT_TRUE(run.Wish(0, Wish::PIN, 3).ok());
+  ASSERT_TRUE(run.Pin(0, 3).ok());
   const RegionId leader = run.head(0).agreement().leader().value();
   const RegionId slow = (leader + 1) % 3;
   if (bare_majority) run.Kill((leader + 2) % 3);
   run.world().machine(slow).model_job_delay = FromSeconds(3);
   ASSERT_TRUE(run.Advance(40));
   ASSERT_LT(run.head(slow).applied().value().number + 15, run.version());
-  Wish restore;
-  restore.set_kind(Wish::RESTORE);
-  restore.set_version(3);
   const auto goes_on = [&, end = run.version() + 5] {
     // As the command does, since a wish that isn't repeated lapses.
-    if (run.ledger().tip().restored_at == 0) std::ignore = run.head(leader).history().Ask(restore);
+    if (run.ledger().tip().restored_at == 0) std::ignore = run.head(leader).Submit(RestoreOrder(3));
     return run.version() >= end;
   };
   EXPECT_TRUE(run.Until(goes_on, 30)) << "versions have stopped";
@@ -279,7 +269,7 @@ void ExpectVersionsAfterARestore(bool bare_majority) {
   ASSERT_TRUE(undo);
 
   run.world().machine(slow).model_job_delay = {};
-  ASSERT_TRUE(run.Wish(leader, Wish::RESTORE, restored_at - 1).ok());
+  ASSERT_TRUE(run.Restore(leader, restored_at - 1).ok());
   const VersionNumber undone_at = run.ledger().tip().restored_at;
   ASSERT_TRUE(run.Until([&] { return run.ledger().Attested(undone_at).has_value(); }));
   EXPECT_EQ(run.ledger().Attested(undone_at), undo);

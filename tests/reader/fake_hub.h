@@ -145,13 +145,12 @@ class FakeHub final : public HubView {
     return origin.load();
   }
   Status Vouch() override { return {}; }
-  Result<bool> Record(const proto::Evaluation& /*evaluation*/) override {
-    return ++reports > slow_reports;
+  Result<proto::OrderState> Submit(const proto::Order& /*order*/) override {
+    proto::OrderState state;
+    if (++reports > slow_reports) state.set_stage(proto::OrderState::SETTLED);
+    return state;
   }
-  Result<proto::Answer::Electorate> Electorate(
-      const std::optional<proto::VoterWish>& /*wish*/) override {
-    return proto::Answer::Electorate();
-  }
+  Result<proto::Voters> Electorate() override { return proto::Voters(); }
   Result<std::vector<TensorSpec>> Tensors() override { return layout->tensors(); }
   Result<proto::Version> VersionAt(std::uint64_t /*number*/, Disk /*disk*/) override {
     const Result<Version> newest = Newest(Disk::kRecovered);
@@ -161,12 +160,8 @@ class FakeHub final : public HubView {
   Result<proto::DataAnswer> Data(const proto::DataQuery& /*query*/, Disk /*disk*/) override {
     return proto::DataAnswer();
   }
-  Result<proto::QuarantineList> Quarantine(const proto::QuarantineList& wishes) override {
-    return wishes;
-  }
-  Result<proto::History> History(const std::optional<proto::Wish>& /*wish*/) override {
-    return proto::History();
-  }
+  Result<proto::QuarantineList> Quarantined() override { return proto::QuarantineList(); }
+  Result<proto::History> History() override { return proto::History(); }
   Result<Version> Newest(Disk /*disk*/) override {
     stalled.wait(true);
     if (!recovered) return Error{ErrorCode::kUnavailable, "still recovering"};

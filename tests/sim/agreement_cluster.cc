@@ -3,13 +3,14 @@
 #include <array>
 
 #include "base/convert.h"
+#include "ledger/orders.h"
 #include "sim/cluster.h"
 #include "sim/ledger_checker.h"
 
 namespace headwater::sim {
 namespace {
 
-// Mirrors VoterDesk::kWishLasts: a real hub drops a wish 2 s after the command last asked.
+// Mirrors OrderDesk's kOrderLasts: a real hub drops a wish 2 s after the command last asked.
 // A longer time allows more late changes, so it is the harder case.
 constexpr Duration kWishLasts = std::chrono::seconds(5);
 
@@ -57,7 +58,7 @@ class BareHub : public Process, private AgreementHost {
   void Vouch() override { std::ignore = agreement_.Vouch(world_.now()); }
 
   void BeginRun() override { std::ignore = agreement_.BeginRun(); }
-  void WishVoters(const proto::VoterWish& wish) override {
+  void WishVoters(const proto::Order& wish) override {
     wish_ = wish;
     wish_ends_ = world_.now() + kWishLasts;
   }
@@ -152,21 +153,23 @@ class BareHub : public Process, private AgreementHost {
   }
 
   // It looks at the other hubs, where a real leader reads their reports.
-  void ProposeChange(const proto::VoterWish& wish) {
+  void ProposeChange(const proto::Order& wish) {
     if (!agreement_.ledger().version()) return;
-    if (wish.changes() != agreement_.ledger().seating().changes()) return;
-    const Voters voters = world_.voter_sets().at(wish.changes()).Toggled(wish.region());
+    if (wish.seen() > agreement_.ledger().size() || !IsOpen(wish, agreement_.ledger())) return;
+    const std::uint64_t changes = agreement_.ledger().seating().changes();
+    const Voters voters = world_.voter_sets().at(changes).Toggled(wish.vote().region());
     std::map<RegionId, MachineId> heads;
     for (const RegionId region : voters.list()) {
       const Machine& machine = world_.holder(region);
       const auto holds = [&](const Digest& name) { return machine.disk.HoldsSealed(name); };
       if (machine.process && machine.process->agreement().fit_to_vote() &&
-          machine.process->agreement().ledger().seating().changes() == wish.changes() &&
+          machine.process->agreement().ledger().seating().changes() == changes &&
           std::ranges::all_of(chain_.names(), holds)) {
         heads[region] = machine.head;
       }
     }
-    if (heads.size() < voters.majority() || (wish.votes() && !heads.contains(wish.region())))
+    if (heads.size() < voters.majority() ||
+        (wish.vote().votes() && !heads.contains(wish.vote().region())))
       return;
     agreement_.Propose(agreement_.ChangeTo(voters, heads), world_.now());
   }
@@ -192,7 +195,7 @@ class BareHub : public Process, private AgreementHost {
   SimJournal journal_;
   Agreement agreement_;
   PayloadChain chain_;
-  std::optional<proto::VoterWish> wish_;
+  std::optional<proto::Order> wish_;
   Instant wish_ends_;
   std::size_t held_ = 0;  // The disk has the payloads of this many versions, from the first.
   std::array<Instant, 2> fetch_at_;  // For the ledger's payloads, and for a proposal's.

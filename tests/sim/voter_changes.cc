@@ -1,6 +1,7 @@
 // An operator who keeps replacing the voters, and a leader that is struck in each change.
 #include <algorithm>
 
+#include "ledger/orders.h"
 #include "sim/nemesis.h"
 
 namespace headwater::sim {
@@ -73,10 +74,8 @@ void Nemesis::ReturnToNamedMachines() {
 
 void Nemesis::AskToChange(RegionId region) {
   const Voters& voters = world_.voter_sets().back();
-  proto::VoterWish wish;
-  wish.set_region(region);
-  wish.set_votes(!voters.has(region));
-  wish.set_changes(voters.changes);
+  proto::Order wish = VoteOrder(region, !voters.has(region));
+  wish.set_seen(world_.chosen_size());
   world_.AfterOn(Victim(), {}, [wish](Process& process) { process.WishVoters(wish); });
 }
 

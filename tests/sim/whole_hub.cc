@@ -2,6 +2,7 @@
 
 #include "global/head/bulk_message.h"
 #include "ledger/drains.h"
+#include "ledger/orders.h"
 #include "sim/wire.h"
 
 namespace headwater::sim {
@@ -82,7 +83,7 @@ void WholeHub::OnTick() {
     if (member.place.stripe == 0) {
       World& world = member.place.world;
       if (world.now() >= world.machine(member.place.host).hung_until) region_->Train();
-      if (world.now() < wish_until_ && head_->serving()) std::ignore = head_->history().Ask(wish_);
+      if (world.now() < wish_until_ && head_->serving()) std::ignore = head_->Submit(wish_);
       WishDrains();
       head_->OnTick();
     }
@@ -93,10 +94,17 @@ void WholeHub::OnTick() {
 
 void WholeHub::WishDrains() {
   const proto::Drains& known = agreement().ledger().drains();
-  proto::Drains wish = known;
-  for (RegionId region = 0; region < world_.regions(); ++region)
-    wish = WishFor(wish, BitOf(region), world_.region(region).drained);
-  if (wish.regions() != known.regions()) head_->drains().Ask(wish);
+  std::map<proto::DrainLevel, std::uint64_t> lacking;
+  for (RegionId region = 0; region < world_.regions(); ++region) {
+    const bool drained = world_.region(region).drained;
+    if (drained != IsDrained(known, region))
+      lacking[drained ? proto::DRAINED : proto::NOT_DRAINED] |= BitOf(region);
+  }
+  for (const auto& [level, regions] : lacking) {
+    proto::Order order = DrainOrder(regions, level);
+    order.set_seen(agreement().ledger().size());
+    std::ignore = head_->Submit(order);
+  }
 }
 
 void WholeHub::OnMessage(StripeId stripe, RegionId from, const std::string& message) {
@@ -129,24 +137,24 @@ bool WholeHub::Leave() {
 void WholeHub::Wish(Random& random) {
   if (!head_->serving()) return;
   const LedgerTip& tip = agreement().ledger().tip();
-  proto::Wish wish;
-  wish.set_kind(random.OneOf(
-      {proto::Wish::PIN, proto::Wish::UNPIN, proto::Wish::RESTORE, proto::Wish::RESTORE}));
-  wish.set_restored_at(tip.restored_at);
-  wish.set_version(wish.kind() == proto::Wish::PIN || tip.kept->empty()
-                       ? tip.versions - 1 - random.Below(std::min<std::uint64_t>(tip.versions, 6))
-                       : std::next(tip.kept->begin(), random.Below(tip.kept->size()))->first);
-  wish_ = wish;
-  const std::vector<data::SetPositions>& sets = head_->data().Positions()->sets();
+  enum class Kind { kPin, kUnpin, kRestore };
+  const Kind kind = random.OneOf({Kind::kPin, Kind::kUnpin, Kind::kRestore, Kind::kRestore});
+  const VersionNumber version =
+      kind == Kind::kPin || tip.kept->empty()
+          ? tip.versions - 1 - random.Below(std::min<std::uint64_t>(tip.versions, 6))
+          : std::next(tip.kept->begin(), random.Below(tip.kept->size()))->first;
+  wish_ = kind == Kind::kRestore ? RestoreOrder(version) : PinOrder(version, kind == Kind::kPin);
+  wish_.set_seen(tip.size);
+  const std::vector<data::SetPositions>& sets = agreement().ledger().positions().sets();
   if (!sets.empty() && random.Chance(0.3)) {
-    proto::DataQuery query;
-    proto::DataBar& bar = *query.mutable_bar();
+    proto::Order order;
+    proto::DataBar& bar = *order.mutable_bar();
     bar.set_set(random.Below(sets.size()));
     const std::uint64_t first =
         random.Below(sets[bar.set()].spec.size()) / kBarredEvery * kBarredEvery;
     *(random.Chance(0.5) ? bar.mutable_places() : bar.mutable_samples()) =
         data::Encode(data::Spans{{first, first + kBarredRun}});
-    std::ignore = head_->data().Ask(query);
+    std::ignore = head_->Submit(order);
   }
   wish_until_ = members_.front().place.world.now() + std::chrono::seconds(2);
 }

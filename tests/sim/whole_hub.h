@@ -33,8 +33,8 @@ class WholeHub : public WanProcess {
   [[nodiscard]] bool finished() const override { return region_->all_judged(); }
   [[nodiscard]] bool superseded() const override { return head().superseded(); }
   void Wish(Random& random) override;
-  void WishVoters(const proto::VoterWish& wish) override {
-    if (head_->serving()) std::ignore = head_->voter_desk().Ask(wish);
+  void WishVoters(const proto::Order& wish) override {
+    if (head_->serving()) std::ignore = head_->Submit(wish);
   }
   void BeginRun() override { std::ignore = head_->BeginRun(); }
   void Vouch() override { std::ignore = head_->Vouch(); }
@@ -88,7 +88,7 @@ class WholeHub : public WanProcess {
   std::unique_ptr<Head> head_;
   bool unproven_ = false;  // Its disk, at the start.
   bool in_doubt_ = false;  // As in SimRegion::Context.
-  proto::Wish wish_;       // It is repeated for a while, as the command does.
+  proto::Order wish_;      // It is repeated for a while, as the command does.
   Instant wish_until_;
 };
 

@@ -46,7 +46,7 @@ class Process {
   virtual void Vouch() = 0;
   virtual void BeginRun() {}
   // The same. It must be repeated.
-  virtual void WishVoters(const proto::VoterWish& /*wish*/) {}
+  virtual void WishVoters(const proto::Order& /*order*/) {}
   // A worker's process ends, and later another starts, while the head runs on.
   virtual void LoseWorker(StripeId /*stripe*/) {}
   virtual void GainWorker(StripeId /*stripe*/) {}
@@ -142,6 +142,7 @@ class World {
   // Whether no disk is ever lost or damaged. Then any number of takeovers may be under way.
   [[nodiscard]] bool sound_disks() const { return sound_disks_; }
   void RiskDisks() { sound_disks_ = false; }
+  [[nodiscard]] std::uint64_t chosen_size() const { return chosen_size_; }
   [[nodiscard]] bool begun() const { return chosen_size_ > 0; }
   // As a head would know it that hears all of its region's machines.
   [[nodiscard]] proto::Machines MachinesOf(RegionId region) const;

@@ -14,7 +14,6 @@ namespace {
 
 // So many fit in a question, whatever their numbers.
 constexpr std::size_t kRangesAtOnce = 200;
-constexpr std::size_t kQuestionsAtOnce = 32;
 // Repeats that are in no pass lie scattered in a pass, and the ledger keeps a range for each.
 constexpr std::uint64_t kMostScattered = 4096;
 
@@ -33,7 +32,7 @@ class Desk {
   Desk(const ClusterFolder& cluster, const Arguments& arguments, AnyHub::Proof proof)
       : hubs_(cluster, arguments.region, FromSeconds(arguments.timeout_s)), proof_(proof) {}
 
-  void Pause() { hubs_.Pause(); }
+  AnyHub& hubs() { return hubs_; }
 
   Result<proto::DataAnswer> Ask(const proto::DataQuery& query) {
     proto::Question question;
@@ -120,41 +119,16 @@ Result<data::Span> SamplesIn(const std::string& word, std::uint64_t size) {
       fmt::format("--samples {:?} must be an index or a range within 0-{}", word, size - 1)};
 }
 
-// Repeats the request until the ledger has it all.
-Status Bar(Desk& desk, std::uint32_t set, const data::Ranges& all, bool by_index, double wait_s) {
+std::list<proto::Order> BarOrders(std::uint32_t set, const data::Ranges& all, bool by_index) {
   const data::Spans spans(all.begin(), all.end());
-  std::list<std::span<const data::Span>> parts;
-  for (std::size_t at = 0; at < spans.size(); at += kRangesAtOnce)
-    parts.push_back(std::span(spans).subspan(at, std::min(kRangesAtOnce, spans.size() - at)));
-  std::uint64_t left = all.count();
-  Instant deadline = Clock::now() + FromSeconds(wait_s);
-  while (true) {
-    auto part = parts.begin();
-    for (std::size_t open = 0; open < kQuestionsAtOnce && part != parts.end();) {
-      proto::DataQuery query;
-      proto::DataBar& bar = *query.mutable_bar();
-      bar.set_set(set);
-      *(by_index ? bar.mutable_samples() : bar.mutable_places()) = data::Encode(*part);
-      const auto answer = desk.Ask(query);
-      HW_TRY(answer);
-      if (answer->is_barred()) {
-        left -= data::CountOf(*part);
-        part = parts.erase(part);
-        deadline = Clock::now() + FromSeconds(wait_s);
-      } else {
-        ++part;
-        ++open;
-      }
-    }
-    if (parts.empty()) return {};
-    if (Clock::now() > deadline) {
-      return Error{ErrorCode::kUnavailable,
-                   fmt::format("{} samples aren't barred in time, though they still may be; see "
-                               "`headwater status`, and run this command again",
-                               left)};
-    }
-    desk.Pause();
+  std::list<proto::Order> orders;
+  for (std::size_t at = 0; at < spans.size(); at += kRangesAtOnce) {
+    proto::DataBar& bar = *orders.emplace_back().mutable_bar();
+    bar.set_set(set);
+    *(by_index ? bar.mutable_samples() : bar.mutable_places()) =
+        data::Encode(std::span(spans).subspan(at, std::min(kRangesAtOnce, spans.size() - at)));
   }
+  return orders;
 }
 
 // By set, the places of which those versions may hold any part.
@@ -223,7 +197,7 @@ Status RunSkip(const Arguments& arguments) {
   }
   if (barred.empty()) return Error{ErrorCode::kNotFound, "those versions have no such samples"};
   for (const auto& [set, ranges] : barred) {
-    HW_TRY(Bar(desk, set, ranges, by_index, arguments.wait_s));
+    HW_TRY(desk.hubs().Submit(BarOrders(set, ranges, by_index), FromSeconds(arguments.wait_s)));
     fmt::print("Barred {} of the samples of set {}, {}.\n", ranges.count(), set,
                by_index ? "in every pass" : "in the pass that trained them");
   }

@@ -11,6 +11,7 @@
 #include "cli/output.h"
 #include "client/reader/public_forms.h"
 #include "ledger/drains.h"
+#include "ledger/orders.h"
 
 namespace headwater {
 namespace {
@@ -73,34 +74,25 @@ Status CheckNoneIsLeftOut(const ClusterFolder& cluster, const Arguments& argumen
   return CheckListsAllMachines(cluster, FromSeconds(arguments.timeout_s));
 }
 
-// Has the ledger say that the targets are drained, or that they aren't. Returns what it said
-// before.
+// Has the ledger give the targets that level. Returns what it said before.
 Result<proto::Drains> Order(const ClusterFolder& cluster, const Arguments& arguments,
-                            Targets& targets, bool drained) {
+                            Targets& targets, proto::DrainLevel level) {
   const Duration timeout = FromSeconds(arguments.timeout_s);
   const std::uint64_t regions = arguments.region.empty() ? kWholeRun : BitOf(targets.front().id);
   AnyHub hubs(cluster, "", timeout);
-  proto::Question question;
-  question.mutable_rest();
-  std::optional<proto::Drains> before;
-  const auto is_granted = [&]() -> Result<bool> {
+  const auto look = [&]() -> Result<proto::Drains> {
+    proto::Question question;
+    question.mutable_rest();
     const Answer answer = hubs.Ask(AnyHub::Proof::kMajority, question, proto::Answer::kRest);
     HW_TRY(answer);
-    const proto::Drains& known = answer->rest().drains();
-    if (!before) before = known;
-    for (Target& target : targets) target.ordered_at = known.changed_at();
-    *question.mutable_rest()->mutable_wish() = WishFor(known, regions, drained);
-    return question.rest().wish().regions() == known.regions();
+    for (Target& target : targets) target.ordered_at = answer->rest().drains().changed_at();
+    return answer->rest().drains();
   };
-  const Result<bool> is_so = is_granted();
-  HW_TRY(is_so);
-  if (!*is_so) {
-    const Status granted = hubs.Await(Clock::now() + timeout, is_granted);
-    if (!granted.ok() && granted.error().code == ErrorCode::kUnavailable)
-      return Error{ErrorCode::kUnavailable, "the ledger doesn't have it yet, but may still get it"};
-    HW_TRY(granted);
-  }
-  return before.value();
+  Result<proto::Drains> before = look();
+  HW_TRY(before);
+  HW_TRY(hubs.Submit({DrainOrder(regions, level)}, timeout));
+  HW_TRY(look());
+  return before;
 }
 
 // Asks those that answered last time, or those that didn't. The latter may each take a timeout.
@@ -313,7 +305,7 @@ Status RunDrain(const Arguments& arguments) {
   Status rest;
   for (;; std::this_thread::sleep_for(kPoll)) {
     if (!ordered.ok()) {
-      const auto before = Order(*cluster, arguments, *targets, /*drained=*/true);
+      const auto before = Order(*cluster, arguments, *targets, proto::DRAINED);
       ordered = before.ok() ? Status() : before.error();
     }
     Look(*targets, /*those_that_answered=*/true, /*closes=*/true);
@@ -347,7 +339,7 @@ Status RunResume(const Arguments& arguments) {
   HW_TRY(cluster);
   auto targets = TargetsOf(*cluster, arguments);
   HW_TRY(targets);
-  const Result<proto::Drains> before = Order(*cluster, arguments, *targets, /*drained=*/false);
+  const Result<proto::Drains> before = Order(*cluster, arguments, *targets, proto::NOT_DRAINED);
   const auto lags = [](const Target& target) { return target.answered() && !target.knows(); };
   const Instant deadline = Clock::now() + FromSeconds(arguments.timeout_s);
   for (;; std::this_thread::sleep_for(kPoll)) {

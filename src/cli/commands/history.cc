@@ -9,6 +9,7 @@
 #include "base/try.h"
 #include "cli/commands/commands.h"
 #include "cli/output.h"
+#include "ledger/orders.h"
 
 namespace headwater {
 namespace {
@@ -32,42 +33,29 @@ const Entry* Find(const proto::History& history, std::uint64_t version) {
   return found == history.entries().end() ? nullptr : &*found;
 }
 
-Result<proto::History> List(AnyHub& hubs, Proof proof,
-                            const std::optional<proto::Wish>& wish = std::nullopt) {
+Result<proto::History> List(AnyHub& hubs, Proof proof) {
   proto::Question question;
   question.mutable_history();
-  if (wish) {
-    const Result<std::uint64_t> seen = hubs.AskLedgerSize();
-    HW_TRY(seen);
-    *question.mutable_wish() = *wish;
-    question.mutable_wish()->set_pins_at(*seen);
-  }
   const auto answer = hubs.Ask(proof, question, proto::Answer::kHistory);
   HW_TRY(answer);
   return answer->history();
 }
 
-// Repeats the wish until the list passes the test.
-Result<proto::History> WishUntil(AnyHub& hubs, const proto::Wish& wish, Instant deadline,
-                                 const std::function<bool(const proto::History&)>& done) {
+// Has the order settled, and then waits for the hubs' disks, until the list passes the test.
+Result<proto::History> OrderUntil(AnyHub& hubs, const proto::Order& order, Instant deadline,
+                                  const std::function<bool(const proto::History&)>& done) {
+  HW_TRY(hubs.Submit({order}, deadline - Clock::now()));
   Result<proto::History> history = proto::History();
-  const Status granted = hubs.Await(deadline, [&]() -> Result<bool> {
-    history = List(hubs, Proof::kMajority, wish);
+  const Status shown = hubs.Await(deadline, [&]() -> Result<bool> {
+    history = List(hubs, Proof::kMajority);
     HW_TRY(history);
     return done(*history);
   });
-  if (granted.ok() || granted.error().code != ErrorCode::kUnavailable) return history;
+  if (shown.ok() || shown.error().code != ErrorCode::kUnavailable) return history;
   return Error{ErrorCode::kUnavailable,
-               fmt::format("it isn't done in time{}, though it may still take effect; see "
-                           "`headwater history` and `headwater status`",
+               fmt::format("the ledger has it, but it isn't done in time{}; see `headwater "
+                           "history` and `headwater status`",
                            history.ok() ? "" : " (" + history.error().message + ")")};
-}
-
-proto::Wish WishFor(proto::Wish::Kind kind, std::uint64_t version) {
-  proto::Wish wish;
-  wish.set_kind(kind);
-  wish.set_version(version);
-  return wish;
 }
 
 Json AsJson(const proto::History& history) {
@@ -183,8 +171,8 @@ Status SetPin(const Arguments& arguments, bool pin) {
   };
   const auto before = List(hubs, Proof::kMajority);
   HW_TRY(before);
-  const proto::Wish wish = WishFor(pin ? proto::Wish::PIN : proto::Wish::UNPIN, arguments.version);
-  const auto after = done(*before) ? before : WishUntil(hubs, wish, deadline, done);
+  const auto after =
+      done(*before) ? before : OrderUntil(hubs, PinOrder(arguments.version, pin), deadline, done);
   HW_TRY(after);
   if (pin) {
     const Result<Voters> voters = hubs.AskVoters();
@@ -214,12 +202,10 @@ Status RunRestore(const Arguments& arguments) {
   AnyHub hubs(*cluster, arguments.region, FromSeconds(arguments.timeout_s), {arguments.version});
   const auto before = List(hubs, Proof::kMajority);
   HW_TRY(before);
-  proto::Wish wish = WishFor(proto::Wish::RESTORE, arguments.version);
-  wish.set_rewind(arguments.rewind);
-  wish.set_restored_at(before->progress().restored_at());
-  const auto after = WishUntil(hubs, wish, deadline, [&](const proto::History& history) {
+  const proto::Order order = RestoreOrder(arguments.version, arguments.rewind);
+  const auto after = OrderUntil(hubs, order, deadline, [&](const proto::History& history) {
     const std::uint64_t made = history.progress().restored_at();
-    return made > wish.restored_at() && history.applied() >= made;
+    return made > before->progress().restored_at() && history.applied() >= made;
   });
   HW_TRY(after);
   const Restore restore = FromProto(after->progress()).restore;

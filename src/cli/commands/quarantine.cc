@@ -8,6 +8,7 @@
 #include "cli/commands/commands.h"
 #include "cli/output.h"
 #include "ledger/manifest_bytes.h"
+#include "ledger/orders.h"
 #include "region/applicant.h"
 
 namespace headwater {
@@ -36,32 +37,12 @@ Quarantine::State StateIn(const proto::QuarantineList& list, const Quarantine& m
   return Quarantine::NONE;
 }
 
-Result<proto::QuarantineList> Ask(AnyHub& hubs, const std::optional<Quarantine>& wish) {
+Result<proto::QuarantineList> List(AnyHub& hubs) {
   proto::Question question;
-  proto::QuarantineList& wishes = *question.mutable_quarantines();
-  if (wish) {
-    const Result<std::uint64_t> seen = hubs.AskLedgerSize();
-    HW_TRY(seen);
-    *wishes.add_entries() = *wish;
-    wishes.set_changed_at(*seen);
-  }
+  question.mutable_quarantines();
   const auto answer = hubs.Ask(AnyHub::Proof::kMajority, question, proto::Answer::kQuarantines);
   HW_TRY(answer);
   return answer->quarantines();
-}
-
-Result<proto::QuarantineList> AskUntilGranted(AnyHub& hubs, const Quarantine& wish,
-                                              Duration timeout) {
-  Result<proto::QuarantineList> list = proto::QuarantineList();
-  const Status granted = hubs.Await(Clock::now() + timeout, [&]() -> Result<bool> {
-    list = Ask(hubs, wish);
-    HW_TRY(list);
-    return StateIn(*list, wish) == wish.state();
-  });
-  if (granted.ok() || granted.error().code != ErrorCode::kUnavailable) return list;
-  return Error{ErrorCode::kUnavailable,
-               "it isn't done in time, though it may still take effect; see `headwater members` "
-               "and `headwater status`"};
 }
 
 // Whether the list is still that of the run's backup, so that no order repeats one of this run.
@@ -107,7 +88,7 @@ Status SetState(const Arguments& arguments, Quarantine::State state) {
 
   const Quarantine wish = MakeQuarantine(*region, arguments.site, state);
   const std::string member = NameOfMember(arguments.region, arguments.site);
-  const auto before = Ask(hubs, std::nullopt);
+  const auto before = List(hubs);
   HW_TRY(before);
   if (StateIn(*before, wish) == state &&
       (state == Quarantine::NONE || !IsInherited(hubs, *before))) {
@@ -118,10 +99,10 @@ Status SetState(const Arguments& arguments, Quarantine::State state) {
                                    member)
                      : fmt::format("the {} is {} already", member, TextOf(state))};
   }
-  const auto after = AskUntilGranted(hubs, wish, timeout);
-  HW_TRY(after);
+  HW_TRY(hubs.Submit({QuarantineOrder(wish)}, timeout));
   fmt::print("The {} is {}.\n", member, TextOf(state));
-  if (state != Quarantine::ORDERED) PrintWhatRemains(arguments, *after, wish);
+  if (state == Quarantine::ORDERED) return {};
+  if (const auto after = List(hubs); after.ok()) PrintWhatRemains(arguments, *after, wish);
   return {};
 }
 

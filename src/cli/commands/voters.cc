@@ -6,6 +6,7 @@
 #include "base/try.h"
 #include "cli/commands/commands.h"
 #include "config/voter_change.h"
+#include "ledger/orders.h"
 
 namespace headwater {
 namespace {
@@ -16,40 +17,26 @@ struct Arguments : ReaderArguments {
   double wait_s = 3600;
 };
 
-// Returns the first set after the wish's, which may be another operator's.
-Result<Voters> AwaitChange(AnyHub& hubs, const proto::VoterWish& wish, Instant deadline) {
-  proto::Question question;
-  *question.mutable_voter_wish() = wish;
-  Voters voters;
-  std::string cause;
-  const auto is_changed = [&]() -> Result<bool> {
-    const auto answer = hubs.Ask(AnyHub::Proof::kMajority, question, proto::Answer::kElectorate);
-    HW_TRY(answer);
-    cause = answer->electorate().waits_for();
-    if (answer->electorate().voters().changes() <= wish.changes()) return false;
-    // Until a majority of the new voters has the change, they may need a demoted hub's copy.
-    hubs.Doubt();
-    const Result<Voters> confirmed = hubs.AskVoters();
-    HW_TRY(confirmed);
-    voters = *confirmed;
-    return true;
-  };
+// Returns the voters after the order was settled, which another operator's change may have done.
+Result<Voters> Change(AnyHub& hubs, const proto::Order& order, Instant deadline) {
   const Instant explain_at = Clock::now() + kExplainAfter;
   std::string told;
-  const Status changed = hubs.Await(deadline, [&] {
-    Result<bool> done = is_changed();
-    if (done.ok() ? *done : done.error().code != ErrorCode::kUnavailable) return done;
-    if (!done.ok()) cause = done.error().message;
+  HW_TRY(hubs.Submit({order}, deadline - Clock::now(), [&](const std::string& cause) {
     if (!cause.empty() && Clock::now() >= explain_at && std::exchange(told, cause) != cause)
       fmt::print(stderr, "Waiting: {}.\n", Printable(cause));
-    return done;
+  }));
+  // Until a majority of the new voters has the change, they may need a demoted hub's copy.
+  hubs.Doubt();
+  Result<Voters> voters = Voters();
+  const Status confirmed = hubs.Await(deadline, [&]() -> Result<bool> {
+    voters = hubs.AskVoters();
+    HW_TRY(voters);
+    return true;
   });
-  if (changed.ok()) return voters;
-  if (changed.error().code != ErrorCode::kUnavailable) return changed.error();
+  if (confirmed.ok() || confirmed.error().code != ErrorCode::kUnavailable) return voters;
   return Error{ErrorCode::kUnavailable,
-               fmt::format("the change isn't confirmed within --wait-s{}{}. It may still be "
-                           "under way, so see `headwater status`",
-                           cause.empty() ? "" : ": ", cause)};
+               fmt::format("the change isn't confirmed within --wait-s: {}. See `headwater status`",
+                           voters.error().message)};
 }
 
 Status SetVote(const Arguments& arguments, bool votes) {
@@ -62,11 +49,7 @@ Status SetVote(const Arguments& arguments, bool votes) {
   AnyHub hubs(*cluster, "", FromSeconds(arguments.timeout_s));
   const Result<Voters> before = hubs.AskVoters();
   HW_TRY(before);
-  proto::VoterWish wish;
-  wish.set_region(*region);
-  wish.set_votes(votes);
-  wish.set_changes(before->changes);
-  const Result<Voters> after = AwaitChange(hubs, wish, deadline);
+  const Result<Voters> after = Change(hubs, VoteOrder(*region, votes), deadline);
   HW_TRY(after);
   const std::string names = RegionNames(cluster->config, after->list());
   if (after->has(*region) != votes) {

@@ -161,7 +161,7 @@ class HubReader final : public Reader {
     *question.mutable_lookup() = ToProto(delta);
     const auto answer = head_.Ask(question, Answer::kVerdict);
     HW_TRY(answer);
-    if (answer->verdict() > static_cast<std::uint32_t>(Verdict::kRefusedRevoked)) {
+    if (answer->verdict() > static_cast<std::uint32_t>(Verdict::kRefusedFrozen)) {
       return Broken("an unknown verdict");
     }
     return static_cast<Verdict>(answer->verdict());
@@ -196,7 +196,7 @@ class HubReader final : public Reader {
   Status Report(std::uint64_t version, const Figures& figures,
                 const std::function<bool()>& give_up) override {
     Question question;
-    proto::Evaluation& evaluation = *question.mutable_evaluation();
+    proto::Evaluation& evaluation = *question.mutable_order()->mutable_evaluation();
     evaluation.set_version(version);
     std::random_device entropy;
     evaluation.set_id(std::uniform_int_distribution<std::uint64_t>()(entropy));
@@ -207,8 +207,8 @@ class HubReader final : public Reader {
     }
     HW_TRY(CheckFigures(evaluation));
     for (;; std::this_thread::sleep_for(kAskAgain)) {
-      const auto answer = head_.Ask(question, Answer::kRecorded);
-      if (answer.ok() && answer->recorded()) return {};
+      const auto answer = head_.Ask(question, Answer::kOrder);
+      if (answer.ok() && answer->order().stage() == proto::OrderState::SETTLED) return {};
       if (!answer.ok() && answer.error().code != ErrorCode::kUnavailable) return answer.error();
       if (!give_up || !give_up()) continue;
       return Error{ErrorCode::kUnavailable,

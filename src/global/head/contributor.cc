@@ -5,6 +5,7 @@
 #include "base/convert.h"
 #include "global/leader/closing.h"
 #include "headwater/reader.h"
+#include "ledger/orders.h"
 
 namespace headwater {
 namespace {
@@ -19,13 +20,12 @@ constexpr Duration kTimeToStart = 5s;
 }  // namespace
 
 Contributor::Contributor(const HeadContext& context, std::uint64_t nonce, RegionalTier& region,
-                         StripeOrders& orders, StripeReports& reports, DataDesk& data)
+                         StripeOrders& orders, StripeReports& reports)
     : context_(context),
       nonce_(nonce),
       region_(region),
       orders_(orders),
       reports_(reports),
-      data_(data),
       started_at_(context.now()) {
   run_.books = std::make_shared<Books>(context.ledger.books(context.self));
   run_.quarantines = std::make_shared<Quarantines>(context.ledger.quarantines());
@@ -121,7 +121,8 @@ void Contributor::TellRegion() {
   run_.period_s = situation_.agenda.period_s();
   run_.missed_outage = long_work_.missed_outage();
   run_.intake = situation_.intake;
-  run_.positions = data_.Positions();
+  if (!run_.positions || run_.positions->index() != ledger.size())
+    run_.positions = std::make_shared<data::Positions>(ledger.positions());
   run_.progress = {ledger.version().value_or(0), ledger.progress()};
   if (run_ != told_) region_.SetRun(told_ = run_);
 }
@@ -242,7 +243,10 @@ void Contributor::Describe(proto::Report& report) const {
   report.set_idle(region.at_rest && (open_base || !region.open_base));
   report.set_awaited(region.awaited);
   report.set_has_sites(region.has_sites && !region.all_quarantined);
-  if (region.quarantines) *report.mutable_quarantines() = *region.quarantines;
+  if (region.quarantines) {
+    for (const proto::Quarantine& entry : region.quarantines->entries())
+      (*report.add_orders() = QuarantineOrder(entry)).set_seen(region.quarantines->changed_at());
+  }
   if (region.demand) *report.mutable_demand() = *region.demand;
   for (const proto::DeltaHeader& delta : outbox_.unjudged()) {
     if (report.deltas_size() < kMostReported) *report.add_deltas() = delta;

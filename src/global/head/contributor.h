@@ -9,7 +9,6 @@
 #include "base/ids.h"
 #include "base/limits.h"
 #include "global/head/adopter.h"
-#include "global/head/data_desk.h"
 #include "global/head/long_work.h"
 #include "global/head/other_regions.h"
 #include "global/head/outbox.h"
@@ -24,7 +23,7 @@ namespace headwater {
 class Contributor {
  public:
   Contributor(const HeadContext& context, std::uint64_t nonce, RegionalTier& region,
-              StripeOrders& orders, StripeReports& reports, DataDesk& data);
+              StripeOrders& orders, StripeReports& reports);
 
   // Agendas must come in order.
   void OnAgenda(const proto::Agenda& agenda);
@@ -84,7 +83,6 @@ class Contributor {
   RegionalTier& region_;
   StripeOrders& orders_;
   StripeReports& reports_;
-  DataDesk& data_;
   Instant started_at_;
 
   Situation situation_;

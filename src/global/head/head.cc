@@ -7,6 +7,7 @@
 
 #include "base/convert.h"
 #include "base/try.h"
+#include "config/voter_change.h"
 #include "global/head/bulk_message.h"
 #include "global/leader/data_share.h"
 #include "ledger/drains.h"
@@ -59,8 +60,7 @@ Head::Head(const ClusterConfig& config, const HeadOptions& options, const HeadPo
 }
 
 void Head::TakeRegion() {
-  contributor_ =
-      std::make_unique<Contributor>(context_, nonce_, *region_, orders_, reports_, data_);
+  contributor_ = std::make_unique<Contributor>(context_, nonce_, *region_, orders_, reports_);
   claims_ = std::make_unique<SiteClaims>(agreement_, lockstep_, *region_);
 }
 
@@ -127,6 +127,12 @@ void Head::FollowDrain() {
   if (departure_.begun() || wanted == intake()) return;
   context_.log.info(drained ? "draining" : "resuming");
   contributor_->SetIntake(wanted);
+}
+
+Result<proto::OrderState> Head::Submit(const proto::Order& order) {
+  Result<proto::OrderState> state = desk_.Submit(order);
+  if (state.ok() && order.has_vote()) state->set_waits_for(agenda_.voters_wait_for());
+  return state;
 }
 
 Status Head::Vouch() {
@@ -428,14 +434,10 @@ proto::Report Head::MakeReport() {
   contributor_->Describe(report);
   report.set_disk_failing(reports_.disk_failing());
   history_.Describe(report);
-  voter_desk_.Describe(report);
+  desk_.Describe(report);
   report.set_whole_at(WholeAt());
-  data_.Describe(report);
-  evaluations_.Describe(report);
   if (const double budget = config_.regions[self_].budget_mbit_s; budget > 0)
     report.set_link_use(static_cast<std::uint32_t>(std::ceil(1000 * used_mbit_s_() / budget)));
-  quarantines_.Describe(report);
-  drains_.Describe(report);
   claims_->Describe(config_, report);
   if (has_spares_ && !MayAskForGrant()) report.clear_wants_incarnation();
   return report;

@@ -10,13 +10,11 @@
 #include "global/head/attendance.h"
 #include "global/head/contributor.h"
 #include "global/head/departure.h"
-#include "global/head/drain_desk.h"
-#include "global/head/evaluation_desk.h"
 #include "global/head/history_desk.h"
 #include "global/head/leading.h"
 #include "global/head/lockstep.h"
 #include "global/head/needed_payloads.h"
-#include "global/head/quarantine_desk.h"
+#include "global/head/order_desk.h"
 #include "global/head/report_pacer.h"
 #include "global/head/restocking.h"
 #include "global/head/serving.h"
@@ -24,7 +22,6 @@
 #include "global/head/site_claims.h"
 #include "global/head/tenancy.h"
 #include "global/head/turn_to_stop.h"
-#include "global/head/voter_desk.h"
 #include "mesh/wan.h"
 
 namespace headwater {
@@ -122,13 +119,9 @@ class Head : private AgreementHost {
   [[nodiscard]] bool stocked() const { return restocking_.done() && history_.Lacking().empty(); }
 
   [[nodiscard]] HistoryDesk& history() { return history_; }
-  [[nodiscard]] DataDesk& data() { return data_; }
-  [[nodiscard]] EvaluationDesk& evaluations() { return evaluations_; }
-  [[nodiscard]] QuarantineDesk& quarantines() { return quarantines_; }
-  [[nodiscard]] DrainDesk& drains() { return drains_; }
-  [[nodiscard]] VoterDesk& voter_desk() { return voter_desk_; }
-  // What holds up the wish at that desk, by the leader. Empty if nothing is known to.
-  [[nodiscard]] const std::string& voters_wait_for() const { return agenda_.voters_wait_for(); }
+  // As in OrderDesk. Requires serving() if the order needs a version.
+  Result<proto::OrderState> Submit(const proto::Order& order);
+  [[nodiscard]] Voters voters() const { return config_.voters(); }
   // Requires on_disk(). Leaves a digest zero if it is no longer known.
   [[nodiscard]] Result<Attestation> VersionAt(std::uint64_t number) const;
 
@@ -227,11 +220,7 @@ class Head : private AgreementHost {
   BudgetDealer dealer_{config_.stripes};
   NeededPayloads needed_;
   HistoryDesk history_{context_, reports_};
-  DataDesk data_{context_};
-  EvaluationDesk evaluations_{context_};
-  QuarantineDesk quarantines_{context_};
-  DrainDesk drains_{context_};
-  VoterDesk voter_desk_{context_};
+  OrderDesk desk_{context_, history_};
   Lockstep lockstep_;
   std::unique_ptr<Contributor> contributor_;
   std::unique_ptr<SiteClaims> claims_;

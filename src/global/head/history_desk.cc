@@ -5,11 +5,11 @@
 #include "base/convert.h"
 #include "base/try.h"
 #include "global/leader/history.h"
+#include "ledger/orders.h"
 
 namespace headwater {
 namespace {
 
-constexpr Duration kWishLasts = std::chrono::seconds(2);
 // A pin may still be granted after its command has gone, and a long read must outlast a hiccup.
 constexpr Duration kErrandLasts = std::chrono::seconds(60);
 // Reading a whole checkpoint is dear, and most get their digest sooner.
@@ -21,6 +21,14 @@ Error Refusal(fmt::format_string<Parts...> text, Parts&&... parts) {
 }
 
 Error UntilRepaired(const Error& damage) { return {ErrorCode::kUnavailable, damage.message}; }
+
+// Only a restore, and an order that pins, have an errand.
+std::optional<std::pair<proto::Order::KindCase, VersionNumber>> ErrandOf(
+    const proto::Order& order) {
+  if (order.has_restore()) return std::pair(order.kind_case(), order.restore().version());
+  if (order.pin().pinned()) return std::pair(order.kind_case(), order.pin().version());
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -49,25 +57,27 @@ Result<proto::History> HistoryDesk::List() const {
   return history;
 }
 
-Status HistoryDesk::Ask(const proto::Wish& wish) {
-  const LedgerTip& tip = context_.ledger.tip();
-  if (Granted(wish, tip)) return {};
-  // A command names the ledger's size that it has seen. One that is still there asks again.
-  if (wish.kind() != proto::Wish::RESTORE && wish.pins_at() != 0 && wish.pins_at() < tip.pins_at)
-    return {};
-  const std::pair key(wish.kind(), VersionNumber(wish.version()));
-  if (wish.kind() == proto::Wish::RESTORE) HW_TRY(CheckRestore(wish.version()));
-  const Result<bool> prepared = pending_.contains(key) ? Prepared(pending_.at(key)) : false;
+Status HistoryDesk::Prepare(const proto::Order& order) {
+  const auto key = ErrandOf(order);
+  if (!key) return {};
+  const VersionNumber version = key->second;
+  if (order.has_restore()) HW_TRY(CheckRestore(version));
+  const Result<bool> prepared = Prepared(order);
   HW_TRY(prepared);
-  if (wish.kind() == proto::Wish::PIN) HW_TRY(CheckPin(wish.version(), *prepared));
-  Pending& pending = pending_[key];
-  pending.wish = wish;
-  pending.wish.set_pins_at(tip.pins_at);
+  if (order.has_pin()) HW_TRY(CheckPin(version, *prepared));
+  const auto [entry, is_new] = pending_.try_emplace(*key);
+  Pending& pending = entry->second;
+  pending.order = order;
   pending.asked_at = context_.now();
-  if (pending.errand || wish.kind() == proto::Wish::UNPIN) return {};
-  pending.errand = NewErrand(wish.version());
-  pending.errand->set_read(wish.kind() == proto::Wish::RESTORE);
+  if (!is_new) return {};
+  pending.errand = NewErrand(version);
+  pending.errand.set_read(order.has_restore());
   return {};
+}
+
+bool HistoryDesk::IsPrepared(const proto::Order& order) const {
+  const Result<bool> prepared = Prepared(order);
+  return prepared.ok() && *prepared;
 }
 
 proto::Errand HistoryDesk::NewErrand(VersionNumber version) {
@@ -111,12 +121,14 @@ void HistoryDesk::SettleDoubts() {
 
 // Hubs may have copied a checkpoint from the only one that could make it, so only the version's own
 // digest shows that it is right.
-Result<bool> HistoryDesk::Prepared(const Pending& pending) const {
-  if (!pending.errand) return true;
-  if (!ReadWrongWeights(*pending.errand)) return reports_.Outcome(*pending.errand).has_value();
+Result<bool> HistoryDesk::Prepared(const proto::Order& order) const {
+  const auto key = ErrandOf(order);
+  if (!key || !pending_.contains(*key)) return !key;
+  const proto::Errand& errand = pending_.at(*key).errand;
+  if (!ReadWrongWeights(errand)) return reports_.Outcome(errand).has_value();
   return Refusal(
       "the checkpoint of version {} has other weights or momentum than the hubs computed",
-      pending.wish.version());
+      errand.version());
 }
 
 Status HistoryDesk::CheckRestore(VersionNumber version) const {
@@ -197,12 +209,10 @@ proto::Holdings HistoryDesk::Holdings() const {
 void HistoryDesk::Describe(proto::Course& course) {
   std::erase_if(pending_, [this](const auto& each) {
     const Pending& pending = each.second;
-    return Granted(pending.wish, context_.ledger.tip()) ||
+    return StageOf(pending.order, context_.ledger) == proto::OrderState::SETTLED ||
            context_.now() - pending.asked_at >= kErrandLasts;
   });
-  for (const auto& [key, pending] : pending_) {
-    if (pending.errand) *course.add_errands() = *pending.errand;
-  }
+  for (const auto& [key, pending] : pending_) *course.add_errands() = pending.errand;
   SettleDoubts();
   for (const auto& [version, doubt] : doubts_) {
     if (doubt.errand) *course.add_errands() = *doubt.errand;
@@ -212,13 +222,6 @@ void HistoryDesk::Describe(proto::Course& course) {
 void HistoryDesk::Describe(proto::Report& report) const {
   reports_.DescribeKept(report);
   report.set_history(context_.config.history);
-  for (const auto& [key, pending] : pending_) {
-    const Result<bool> prepared = Prepared(pending);
-    if (context_.now() - pending.asked_at < kWishLasts && prepared.ok() && *prepared &&
-        !Granted(pending.wish, context_.ledger.tip())) {
-      *report.mutable_wish() = pending.wish;
-    }
-  }
 }
 
 }  // namespace headwater

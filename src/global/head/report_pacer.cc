@@ -13,8 +13,6 @@ using namespace std::chrono_literals;
 constexpr Duration kReportEvery = 400ms;
 // The leader hears from every region, and only the voters tell it whether it is itself cut off.
 constexpr Duration kFollowerReportEvery = 600ms;
-// Of one report. The others are asked for again, once the ledger has these.
-constexpr int kMostWishes = 8;
 constexpr double kOffersApart = 4;  // Times what the link needs for one.
 
 // The part of a report that the leader must hear at once. The rest can wait for the next one.
@@ -47,9 +45,6 @@ void ReportPacer::Hurry() {
 
 bool ReportPacer::Admit(proto::Report& report, bool votes, double bytes_per_s, Instant now) {
   if (std::exchange(ballot_, report.ballot()) != report.ballot()) Hurry();
-  if (const int wishes = report.quarantines().entries_size(); wishes > kMostWishes)
-    report.mutable_quarantines()->mutable_entries()->DeleteSubrange(kMostWishes,
-                                                                    wishes - kMostWishes);
   packer_.Take(*report.mutable_demand(), bytes_per_s, now);
   std::string news = NewsIn(report);
   const bool is_due = news != reported_news_ || now >= report_at_;

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/convert.h"
+#include "global/leader/grants.h"
 #include "global/leader/manifests.h"
 #include "global/leader/rests.h"
 #include "global/leader/update_rule.h"
@@ -451,10 +452,8 @@ std::optional<proto::Manifest> Coordinator::NextManifest(Instant now) {
   InheritLateQuarantines(config_, ledger_, manifest);
   for (const RegionId region : roster_.live_regions())
     AddConstants(roster_.report(region), ledger_, manifest);
-  for (const RegionId region : roster_.heard_regions()) {
-    AddQuarantines(roster_.report(region), ledger_, manifest);
-    AddDrains(roster_.report(region), roster_, ledger_, manifest);
-  }
+  AddQuarantines(roster_, ledger_, manifest);
+  AddDrains(roster_, ledger_, manifest);
   // While a cut is open, these wait for its manifest, so as not to hold that up.
   if (manifest.ByteSizeLong() > 0 || cuts_.empty()) {
     historian_.Amend(manifest);

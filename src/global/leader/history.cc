@@ -8,6 +8,7 @@
 #include "base/convert.h"
 #include "base/try.h"
 #include "global/leader/closing.h"
+#include "global/leader/grants.h"
 #include "ledger/parts.h"
 
 namespace headwater {
@@ -58,12 +59,6 @@ std::string_view HowToRelease(const proto::Kept& kept) {
   return kept.pinned() ? "unpin it" : "the next restore releases it";
 }
 
-bool Granted(const proto::Wish& wish, const LedgerTip& tip) {
-  if (wish.kind() == proto::Wish::RESTORE) return tip.restored_at != wish.restored_at();
-  const auto kept = tip.kept->find(wish.version());
-  return (kept != tip.kept->end() && kept->second.pinned()) == (wish.kind() == proto::Wish::PIN);
-}
-
 // The newest is never the one, unless it is alone.
 std::uint64_t LeastMissed(std::span<const std::uint64_t> versions, std::uint64_t spacing) {
   std::size_t least = 0;
@@ -80,13 +75,10 @@ std::uint64_t LeastMissed(std::span<const std::uint64_t> versions, std::uint64_t
 
 std::optional<proto::Manifest> Historian::Restore() const {
   const LedgerTip& tip = ledger_.tip();
-  for (const RegionId region : roster_.heard_regions()) {
-    const proto::Wish& wish = roster_.report(region).wish();
+  for (const HeardOrder& heard : OpenOrders(roster_, ledger_, proto::Order::kRestore)) {
+    const proto::Order::Restore& wish = heard.order.restore();
     const auto kept = tip.kept->find(wish.version());
-    if (wish.kind() != proto::Wish::RESTORE || Granted(wish, tip) || kept == tip.kept->end() ||
-        !IsStored(kept->second, config_.stripes)) {
-      continue;
-    }
+    if (kept == tip.kept->end() || !IsStored(kept->second, config_.stripes)) continue;
     const Result<proto::Manifest> old = ledger_.Read(ledger_.IndexOf(wish.version()));
     const Result<Progress> then = ledger_.ProgressAt(wish.version());
     if (!old.ok() || !then.ok()) continue;
@@ -148,16 +140,9 @@ void Historian::Amend(proto::Manifest& manifest) const {
 }
 
 void Historian::GrantPins(KeptVersions& kept) const {
-  for (const RegionId region : roster_.heard_regions()) {
-    const proto::Report& report = roster_.report(region);
-    const proto::Wish& wish = report.wish();
-    const VersionNumber version = wish.version();
-    // A wish that is older than the last change of pins may have been granted and undone since.
-    if (!report.has_wish() || wish.kind() == proto::Wish::RESTORE ||
-        wish.pins_at() != ledger_.tip().pins_at || Granted(wish, ledger_.tip())) {
-      continue;
-    }
-    const bool pin = wish.kind() == proto::Wish::PIN;
+  for (const HeardOrder& heard : OpenOrders(roster_, ledger_, proto::Order::kPin)) {
+    const VersionNumber version = heard.order.pin().version();
+    const bool pin = heard.order.pin().pinned();
     if (version == 0 || version > ledger_.version() || (pin && CountPins(kept) >= kMaxPins))
       continue;
     if (!kept.contains(version)) {

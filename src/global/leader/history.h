@@ -23,8 +23,6 @@ std::size_t CountPins(const KeptVersions& kept);
 // For messages about a version that LedgerTip::Protects.
 std::string NameKept(const proto::Kept& kept);
 std::string_view HowToRelease(const proto::Kept& kept);
-// Whether the wish needs nothing more of the ledger. Any later restore settles a wish for one.
-bool Granted(const proto::Wish& wish, const LedgerTip& tip);
 // Of these ascending versions, the one whose loss leaves the smallest gap for its age.
 std::uint64_t LeastMissed(std::span<const std::uint64_t> versions, std::uint64_t spacing);
 
@@ -34,7 +32,7 @@ class Historian {
   Historian(const ClusterConfig& config, const Ledger& ledger, const HubRoster& roster)
       : config_(config), ledger_(ledger), roster_(roster) {}
 
-  // The manifest of a restore that a hub wishes for, if there is one.
+  // The manifest of a restore that is ordered, if there is one.
   [[nodiscard]] std::optional<proto::Manifest> Restore() const;
   // Adds to the next manifest the versions that are to be kept, pinned or released.
   void Amend(proto::Manifest& manifest) const;

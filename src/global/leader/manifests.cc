@@ -11,7 +11,6 @@
 #include "global/leader/update_rule.h"
 #include "ledger/drains.h"
 #include "work/cutback.h"
-#include "work/figures.h"
 
 namespace headwater {
 namespace {
@@ -117,18 +116,6 @@ void AddConstants(const proto::Report& report, const Ledger& ledger, proto::Mani
   *manifest.mutable_constants() = ToProto(offered);
 }
 
-void AddEvaluations(const HubRoster& roster, const Ledger& ledger, proto::Manifest& manifest) {
-  for (const RegionId region : roster.heard_regions()) {
-    for (const proto::Evaluation& each : roster.report(region).evaluations()) {
-      if (each.version() < ledger.tip().versions && !ledger.evaluations().Has(each) &&
-          std::ranges::count(manifest.evaluations(), each.id(), &proto::Evaluation::id) == 0 &&
-          CheckFigures(each).ok()) {
-        *manifest.add_evaluations() = each;
-      }
-    }
-  }
-}
-
 void AddLinkUse(const HubRoster& roster, proto::Manifest& manifest) {
   for (const RegionId region : roster.live_regions()) {
     const std::uint32_t use = roster.report(region).link_use();
@@ -136,33 +123,6 @@ void AddLinkUse(const HubRoster& roster, proto::Manifest& manifest) {
     manifest.mutable_link_use()->Resize(static_cast<int>(roster.size()), 0);
     manifest.set_link_use(static_cast<int>(region), use);
   }
-}
-
-void AddQuarantines(const proto::Report& report, const Ledger& ledger, proto::Manifest& manifest) {
-  const Quarantines& known = ledger.quarantines();
-  if (report.quarantines().changed_at() != known.changed_at() || !manifest.quarantines().empty())
-    return;
-  for (const proto::Quarantine& entry : report.quarantines().entries()) {
-    if (!known.Has(entry) && known.Fits(entry, manifest.quarantines().size()))
-      *manifest.add_quarantines() = entry;
-  }
-}
-
-void AddDrains(const proto::Report& report, const HubRoster& roster, const Ledger& ledger,
-               proto::Manifest& manifest) {
-  const proto::Drains& wish = report.drains();
-  if (!report.has_drains() || wish.changed_at() != ledger.drains().changed_at() ||
-      manifest.has_drained()) {
-    return;
-  }
-  std::uint64_t drained = wish.regions();
-  // A region that is added later begins drained only while the whole run is.
-  if (ledger.drains().regions() == kWholeRun && drained != kWholeRun) {
-    const auto& standings = ledger.tip().standings;
-    const RegionId last = standings.empty() ? RegionId(0) : standings.rbegin()->first;
-    drained &= kWholeRun >> (kMaxRegions - std::max<std::uint32_t>(roster.size(), last + 1));
-  }
-  if (drained != ledger.drains().regions()) manifest.set_drained(drained);
 }
 
 void InheritQuarantines(const ClusterConfig& config, proto::Manifest& first) {

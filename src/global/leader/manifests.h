@@ -28,13 +28,6 @@ void AddGrant(RegionId region, const proto::Report& report, const Ledger& ledger
 // one of their names, it takes none: the site must first be compared with that one.
 void AddConstants(const proto::Report& report, const Ledger& ledger, proto::Manifest& manifest);
 
-// Grants the report's wishes for quarantines, unless the manifest has another report's.
-void AddQuarantines(const proto::Report& report, const Ledger& ledger, proto::Manifest& manifest);
-
-// The same for its wish for drains.
-void AddDrains(const proto::Report& report, const HubRoster& roster, const Ledger& ledger,
-               proto::Manifest& manifest);
-
 // Gives version 0 of a run from a backup the quarantines of the regions that it still has.
 void InheritQuarantines(const ClusterConfig& config, proto::Manifest& first);
 // Gives those of a region that was added later to the manifest with its first grant.
@@ -45,8 +38,6 @@ void InheritLateQuarantines(const ClusterConfig& config, const Ledger& ledger,
 // has a verdict.
 void AddClosure(RegionId region, const Ledger& ledger, proto::Manifest& manifest);
 
-// Those that hubs have reported, and the ledger lacks.
-void AddEvaluations(const HubRoster& roster, const Ledger& ledger, proto::Manifest& manifest);
 void AddLinkUse(const HubRoster& roster, proto::Manifest& manifest);
 
 }  // namespace headwater

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "config/voter_change.h"
+#include "global/leader/grants.h"
 
 namespace headwater {
 namespace {
@@ -25,12 +26,10 @@ bool CanVote(const proto::Report& report) { return !report.disk_failing(); }
 }  // namespace
 
 bool VoterChanger::Review(bool cut_is_open, double version_s, std::uint64_t revision, Instant now) {
-  const proto::VoterWish* next = nullptr;
+  const proto::Order::Vote* next = nullptr;
   std::map<RegionId, std::string> obstacles;
-  for (const RegionId hub : roster_.heard_regions()) {
-    if (!roster_.report(hub).has_voter_wish()) continue;
-    const proto::VoterWish& wish = roster_.report(hub).voter_wish();
-    if (wish.changes() != config_.voters().changes) continue;
+  for (const auto& [hub, order] : OpenOrders(roster_, ledger_, proto::Order::kVote)) {
+    const proto::Order::Vote& wish = order.vote();
     // While versions come, a hub may always lack the newest.
     std::string obstacle = Obstacle(wish, now < rests_until_ ? Lag::kNone : Lag::kLittle);
     if (!obstacle.empty()) {
@@ -71,7 +70,7 @@ bool VoterChanger::Ready(RegionId region, Lag lag) const {
   return report.current() && report.whole_at() >= needed;
 }
 
-std::string VoterChanger::Obstacle(const proto::VoterWish& wish, Lag lag) const {
+std::string VoterChanger::Obstacle(const proto::Order::Vote& wish, Lag lag) const {
   if (const Status allowed = CheckVoterChange(config_, wish.region(), wish.votes()); !allowed.ok())
     return allowed.error().message;
   constexpr const char* kMust = "must run, keep up, and hold the ledger and every pinned version";
@@ -90,7 +89,7 @@ std::string VoterChanger::Obstacle(const proto::VoterWish& wish, Lag lag) const 
                      voters.size(), kMust, RegionNames(config_, unready));
 }
 
-bool VoterChanger::Answered(const proto::VoterWish& wish) const {
+bool VoterChanger::Answered(const proto::Order::Vote& wish) const {
   const auto answers = [this](const proto::Report& report) {
     return CanVote(report) && report.ballot() == ballot_ && report.revision() > asked_after_;
   };
@@ -101,7 +100,7 @@ bool VoterChanger::Answered(const proto::VoterWish& wish) const {
                                          }) >= voters.majority();
 }
 
-VoterChange VoterChanger::Grant(const proto::VoterWish& wish) const {
+VoterChange VoterChanger::Grant(const proto::Order::Vote& wish) const {
   VoterChange change{.voters = config_.voters().Toggled(wish.region())};
   for (const RegionId region : change.voters.list()) {
     if (Ready(region, Lag::kLittle)) change.heads[region] = MachineOf(roster_.report(region));

@@ -38,10 +38,10 @@ class VoterChanger {
 
   // Whether the hub could vote, holds the pinned versions, and lags no more than that.
   [[nodiscard]] bool Ready(RegionId region, Lag lag) const;
-  [[nodiscard]] std::string Obstacle(const proto::VoterWish& wish, Lag lag) const;
+  [[nodiscard]] std::string Obstacle(const proto::Order::Vote& wish, Lag lag) const;
   // Whether enough of the old and the new voters have answered the last question.
-  [[nodiscard]] bool Answered(const proto::VoterWish& wish) const;
-  [[nodiscard]] VoterChange Grant(const proto::VoterWish& wish) const;
+  [[nodiscard]] bool Answered(const proto::Order::Vote& wish) const;
+  [[nodiscard]] VoterChange Grant(const proto::Order::Vote& wish) const;
 
   const ClusterConfig& config_;
   const Ledger& ledger_;

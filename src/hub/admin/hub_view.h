@@ -39,13 +39,11 @@ class HubView {
   virtual Result<std::vector<TensorSpec>> Tensors() = 0;
   // As Head::VersionAt.
   virtual Result<proto::Version> VersionAt(std::uint64_t number, Disk disk) = 0;
-  // Passes `wish` on first, if there is one.
-  virtual Result<proto::History> History(const std::optional<proto::Wish>& wish) = 0;
+  virtual Result<proto::History> History() = 0;
   virtual Result<proto::DataAnswer> Data(const proto::DataQuery& query, Disk disk) = 0;
-  // As EvaluationDesk::Ask.
-  virtual Result<bool> Record(const proto::Evaluation& evaluation) = 0;
-  // As QuarantineDesk::Ask.
-  virtual Result<proto::QuarantineList> Quarantine(const proto::QuarantineList& wishes) = 0;
+  // As in OrderDesk.
+  virtual Result<proto::OrderState> Submit(const proto::Order& order) = 0;
+  virtual Result<proto::QuarantineList> Quarantined() = 0;
   // The ledger's newest version, once a majority has confirmed that none newer was acknowledged
   // before this call. The hub may not hold its values yet.
   virtual Result<proto::Answer::Acknowledged> Acknowledged(Duration patience) = 0;
@@ -69,9 +67,7 @@ class HubView {
   virtual Result<bool> BeginRun() {
     return Error{ErrorCode::kUnavailable, "the hub waits for its machines"};
   }
-  // As VoterDesk.
-  virtual Result<proto::Answer::Electorate> Electorate(
-      const std::optional<proto::VoterWish>& wish) = 0;
+  virtual Result<proto::Voters> Electorate() = 0;
 };
 
 }  // namespace headwater

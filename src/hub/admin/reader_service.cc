@@ -137,15 +137,13 @@ class Conversation {
       case proto::Question::kModelOf:
         return Send(Model(hub_->VersionAt(question.model_of(), disk_)));
       case proto::Question::kHistory:
-        return Send(History(std::nullopt));
-      case proto::Question::kWish:
-        return Send(History(question.wish()));
+        return Send(History());
+      case proto::Question::kOrder:
+        return Send(Submit(question.order()));
       case proto::Question::kData:
         return Send(Data(question.data()));
-      case proto::Question::kEvaluation:
-        return Send(Record(question.evaluation()));
       case proto::Question::kQuarantines:
-        return Send(Quarantine(question.quarantines()));
+        return Send(Quarantined());
       case proto::Question::kEntries:
         return SendLarge(Entries(question.entries()));
       case proto::Question::kModelFiles:
@@ -169,9 +167,7 @@ class Conversation {
       case proto::Question::kBegin:
         return Send(BeginRun());
       case proto::Question::kVoters:
-        return Send(Electorate(std::nullopt));
-      case proto::Question::kVoterWish:
-        return Send(Electorate(question.voter_wish()));
+        return Send(Electorate());
       case proto::Question::kRest:
         return Send(Rest(question.rest()));
       default:
@@ -274,12 +270,11 @@ class Conversation {
     return answer;
   }
 
-  Result<proto::Answer> Electorate(const std::optional<proto::VoterWish>& wish) {
-    if (wish && !MayOperate(channel_->peer())) return Error{ErrorCode::kRefused, kOnlyOperators};
-    const auto electorate = hub_->Electorate(wish);
-    HW_TRY(electorate);
+  Result<proto::Answer> Electorate() {
+    const auto voters = hub_->Electorate();
+    HW_TRY(voters);
     proto::Answer answer;
-    *answer.mutable_electorate() = *electorate;
+    *answer.mutable_voters() = *voters;
     return answer;
   }
 
@@ -317,29 +312,32 @@ class Conversation {
   }
 
   Result<proto::Answer> Data(const proto::DataQuery& query) {
-    if (query.has_bar() && !MayOperate(channel_->peer()))
-      return Error{ErrorCode::kRefused, kOnlyOperators};
-    auto data = hub_->Data(query, query.has_bar() ? HubView::Disk::kRecovered : disk_);
+    auto data = hub_->Data(query, disk_);
     HW_TRY(data);
     proto::Answer answer;
     *answer.mutable_data() = *std::move(data);
     return answer;
   }
 
-  // A site may not, or a broken one could speak for the versions that it has ruined.
-  Result<proto::Answer> Record(proto::Evaluation evaluation) {
+  Result<proto::Answer> Submit(proto::Order order) {
     const Identity& peer = channel_->peer();
-    if (peer.role == Role::kSite) {
-      return Error{ErrorCode::kRefused,
-                   "a site's credential may not report figures; get a reader's with `headwater "
-                   "issue DIR --reader NAME`"};
+    if (order.has_evaluation()) {
+      // A broken site could otherwise speak for the versions that it has ruined.
+      if (peer.role == Role::kSite) {
+        return Error{ErrorCode::kRefused,
+                     "a site's credential may not report figures; get a reader's with `headwater "
+                     "issue DIR --reader NAME`"};
+      }
+      order.mutable_evaluation()->set_reporter(peer.role == Role::kReader ? peer.name
+                                                                          : peer.Holder());
+    } else if (!MayOperate(peer)) {
+      return Error{ErrorCode::kRefused, kOnlyOperators};
     }
-    evaluation.DiscardUnknownFields();
-    evaluation.set_reporter(peer.role == Role::kReader ? peer.name : peer.Holder());
-    const Result<bool> recorded = hub_->Record(evaluation);
-    HW_TRY(recorded);
+    order.DiscardUnknownFields();
+    const Result<proto::OrderState> state = hub_->Submit(order);
+    HW_TRY(state);
     proto::Answer answer;
-    answer.set_recorded(*recorded);
+    *answer.mutable_order() = *state;
     return answer;
   }
 
@@ -352,21 +350,16 @@ class Conversation {
     return answer;
   }
 
-  Result<proto::Answer> Quarantine(const proto::QuarantineList& wishes) {
-    if (!wishes.entries().empty() && !MayOperate(channel_->peer()))
-      return Error{ErrorCode::kRefused, kOnlyOperators};
-    auto list = hub_->Quarantine(wishes);
+  Result<proto::Answer> Quarantined() {
+    auto list = hub_->Quarantined();
     HW_TRY(list);
     proto::Answer answer;
     *answer.mutable_quarantines() = *std::move(list);
     return answer;
   }
 
-  Result<proto::Answer> History(const std::optional<proto::Wish>& wish) {
-    if (wish && !MayOperate(channel_->peer())) return Error{ErrorCode::kRefused, kOnlyOperators};
-    if (wish && !proto::Wish::Kind_IsValid(wish->kind()))
-      return Error{ErrorCode::kInvalid, "an unknown wish"};
-    auto history = hub_->History(wish);
+  Result<proto::Answer> History() {
+    auto history = hub_->History();
     HW_TRY(history);
     proto::Answer answer;
     *answer.mutable_history() = *std::move(history);

@@ -394,7 +394,7 @@ void Membership::SendRefusal(ConnectionId connection, const std::string& reason,
 
 void Membership::SendDrained(ConnectionId connection) {
   proto::ToSite message;
-  message.set_drained(drained_);
+  message.set_drained(drained_ ? proto::DRAINED : proto::NOT_DRAINED);
   driver_.Send(connection, std::move(message));
 }
 

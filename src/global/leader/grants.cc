@@ -1,0 +1,63 @@
+#include "global/leader/grants.h"
+
+#include <algorithm>
+
+#include "ledger/drains.h"
+#include "ledger/orders.h"
+#include "work/figures.h"
+
+namespace headwater {
+
+using proto::Order;
+
+std::vector<HeardOrder> OpenOrders(const HubRoster& roster, const Ledger& ledger,
+                                   Order::KindCase kind) {
+  std::vector<HeardOrder> open;
+  for (const RegionId hub : roster.heard_regions()) {
+    for (const Order& order : roster.report(hub).orders()) {
+      if (order.kind_case() == kind && IsOpen(order, ledger)) open.push_back({hub, order});
+    }
+  }
+  return open;
+}
+
+void AddQuarantines(const HubRoster& roster, const Ledger& ledger, proto::Manifest& manifest) {
+  for (const HeardOrder& heard : OpenOrders(roster, ledger, Order::kQuarantine)) {
+    const proto::Quarantine& entry = heard.order.quarantine();
+    const auto is_of_member = [&](const proto::Quarantine& other) {
+      return other.region() == entry.region() && other.site() == entry.site();
+    };
+    if (ledger.quarantines().Fits(entry, manifest.quarantines().size()) &&
+        std::ranges::none_of(manifest.quarantines(), is_of_member)) {
+      *manifest.add_quarantines() = entry;
+    }
+  }
+}
+
+void AddDrains(const HubRoster& roster, const Ledger& ledger, proto::Manifest& manifest) {
+  const std::vector<HeardOrder> open = OpenOrders(roster, ledger, Order::kDrain);
+  if (open.empty()) return;
+  const proto::Drains next = After(ledger.drains(), open.front().order.drain());
+  std::uint64_t drained = next.regions();
+  // A region that is added later begins drained only while the whole run is.
+  if (ledger.drains().regions() == kWholeRun && drained != kWholeRun) {
+    const auto& standings = ledger.tip().standings;
+    const RegionId last = standings.empty() ? RegionId(0) : standings.rbegin()->first;
+    drained &= kWholeRun >> (kMaxRegions - std::max<std::uint32_t>(roster.size(), last + 1));
+  }
+  manifest.set_drained(drained);
+  if (const std::uint64_t frozen = next.frozen() & drained; frozen != ledger.drains().frozen())
+    manifest.set_frozen(frozen);
+}
+
+void AddEvaluations(const HubRoster& roster, const Ledger& ledger, proto::Manifest& manifest) {
+  for (const HeardOrder& heard : OpenOrders(roster, ledger, Order::kEvaluation)) {
+    const proto::Evaluation& each = heard.order.evaluation();
+    if (each.version() < ledger.tip().versions && CheckFigures(each).ok() &&
+        std::ranges::count(manifest.evaluations(), each.id(), &proto::Evaluation::id) == 0) {
+      *manifest.add_evaluations() = each;
+    }
+  }
+}
+
+}  // namespace headwater
