@@ -125,8 +125,10 @@ Status Train(const ClusterFolder& cluster, RegionId region) {
                   .name = "site",
                   .tensors = {{kWeights, weights.data(), 0, kValues}}});
   HW_TRY(site);
+  HW_TRY((*site)->ReportDecay({}));
   std::minstd_rand random(region + 1);
   for (std::uniform_real_distribution<float> change(-1e-3F, 1e-3F);;) {
+    (*site)->BeforeUpdate();
     for (float& weight : weights) weight += change(random);
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
     HW_TRY((*site)->Step(32));

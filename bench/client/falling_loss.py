@@ -63,12 +63,13 @@ def train() -> None:
     with headwater.ArraySite(weights) as site, file.open("w", buffering=1) as losses:
         for step in range(1, sys.maxsize):
             began = time.monotonic()
+            site.before_update()
             for name, gradient in gradients(weights, random).items():
                 means[name] += 0.1 * (gradient - means[name])
                 squares[name] += 0.01 * (gradient**2 - squares[name])
                 scale = np.sqrt(squares[name] / (1 - 0.99**step)) + 1e-8
                 weights[name] -= RATE * min(1, step / 50) * means[name] / scale
-            site.step(BATCH)
+            site.step(BATCH, arrays=weights, decay=0)
             print(began, loss_of(weights), file=losses)
             time.sleep(max(0, began + step_s - time.monotonic()))
 

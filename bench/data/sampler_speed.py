@@ -18,16 +18,17 @@ CASES = [(10**3, 8), (10**6, 8), (10**10, 8), (10**10, 4096), (10**10, 65_536), 
 
 def measure(run: LocalRun, size: int, batch: int, steps: int) -> None:
     weights = np.zeros(256, np.float32)
-    site = run.join(headwater.ArraySite, {"w": weights})
+    site = run.join(headwater.ArraySite, {"w": weights}, merge_early=True)
     began = time.perf_counter()
     batches = iter(site.batches(headwater.Data("rows", size, passes=None), batch))
     open_s, walls, cpus = time.perf_counter() - began, [], []
     for _ in range(steps):
         began, cpu_began = time.perf_counter(), time.thread_time()
         indices = next(batches)
+        site.before_update()
         weights += 0.001
         with site.training(indices):
-            site.step(batch)
+            site.step(batch, arrays={"w": weights}, decay=0)
         walls.append(1e6 * (time.perf_counter() - began))
         cpus.append(1e6 * (time.thread_time() - cpu_began))
         time.sleep(0.005)

@@ -89,7 +89,9 @@ Status Train(const ClusterFolder& cluster, int number) {
                   .name = fmt::format("data-center-{}", number),
                   .tensors = {{kWeights, weights.data(), 0, kValues}}});
   HW_TRY(site);
+  HW_TRY((*site)->ReportDecay({}));
   for (;; std::this_thread::sleep_for(std::chrono::seconds(1))) {
+    (*site)->BeforeUpdate();
     for (float& weight : weights) weight += 0.001F;
     HW_TRY((*site)->Step(1000));
   }

@@ -48,6 +48,7 @@ class Rank {
                      .name = options.name,
                      .rank = index,
                      .ranks = options.ranks,
+                     .memory = TensorMemory::kWeights,
                      .events = index == 0 ? EventsOfFirstRank() : SiteEvents()};
     const std::uint64_t rows = options.values / options.tensors / kColumns;
     const std::uint64_t size = rows * kColumns;
@@ -69,9 +70,11 @@ class Rank {
   StepPlan Plan() { return (*site_)->Plan(); }
 
   Status Step(const StepPlan& plan) {
+    (*site_)->BeforeUpdate();
     for (std::vector<float>& part : weights_) {
       for (std::size_t at = 0; at < part.size(); at += 61) part[at] -= 1e-4F * part[at];
     }
+    HW_TRY((*site_)->ReportDecay({}));
     return (*site_)->Step(1000, plan);
   }
 

@@ -71,7 +71,7 @@ class SleepingSite {
     site_->BeforeUpdate();
     for (std::size_t at = 0; at < weights_.size(); at += 1024) weights_[at] += 1e-3F;
     stepped_at_ = Clock::now();
-    HW_CHECK(site_->Step(1000).ok());
+    HW_CHECK(site_->ReportDecay({}).ok() && site_->Step(1000).ok());
   }
 
   const Options& options_;

@@ -27,6 +27,8 @@ int main(int count, char** words) {
   auto joined = headwater::Site::Join({.hub = {words[1], words[2]}, .tensors = {tensor}});
   if (!joined.ok()) return Fail(joined.error());
   headwater::Site& site = **joined;
+  // This loop has no weight decay.
+  if (auto status = site.ReportDecay({}); !status.ok()) return Fail(status.error());
 
   for (int step = 0; step < 100; ++step) {
     site.BeforeUpdate();

@@ -4,6 +4,7 @@
 //   while (training) {
 //     (*site)->BeforeUpdate();
 //     ...forward, backward, optimizer...
+//     if (auto status = (*site)->ReportDecay(shares); !status.ok()) return Fail(status.error());
 //     if (auto status = (*site)->Step(tokens); !status.ok()) return Fail(status.error());
 //   }
 //   if (auto status = (*site)->Leave(); !status.ok()) return Fail(status.error());
@@ -96,6 +97,15 @@ struct SiteEvents {
   std::function<bool()> interrupted;
 };
 
+// What the memory of SiteOptions::tensors is to the loop.
+enum class TensorMemory : std::uint8_t {
+  kUnstated,  // This will do for a loop that gives Step no plan.
+  kWeights,   // It has the loop's weights at every Step.
+  // It mirrors a device's weights, and is refreshed only before a Step that has no tokens, or a
+  // plan that isn't empty. Every write is then work, even a load.
+  kMirror,
+};
+
 struct SiteOptions {
   HubAddress hub;
   // Unique in the region, and the same for all ranks of a site. If empty, it is the name in the
@@ -120,6 +130,7 @@ struct SiteOptions {
   // then reads them during the forward and backward passes, off the training thread, and needs no
   // copy of them unless the site has several ranks. Every write is then work, even a load.
   bool overlap = false;
+  TensorMemory memory = TensorMemory::kUnstated;
   SiteEvents events;
 };
 
@@ -144,20 +155,20 @@ class Site {
 
   // Call after each optimizer step, with the tokens that the whole site trained on. It may change
   // the weights. It never waits for the network, and fails only if the hub refuses this site for
-  // good, or if the loop has misused BeforeUpdate.
+  // good, or if the loop has left out or misused BeforeUpdate or ReportDecay. Step(0) needs
+  // neither.
   Status Step(std::uint64_t tokens) { return PlanAndStep(tokens); }
 
-  // The two halves of Step, for a site of several ranks or with its weights on a device. With an
-  // empty plan, Step doesn't write to the weights, and reads them only if there are several ranks
-  // or BeforeUpdate is used. A mirror of a device's weights may then be left as it is, and must be
-  // refreshed before Leave. Carry out an agreed plan before asking for the next.
+  // The two halves of Step, for a site of several ranks or with its weights on a device. They need
+  // SiteOptions::memory. With an empty plan, Step doesn't write to the weights. Carry out an agreed
+  // plan before asking for the next.
   [[nodiscard]] virtual StepPlan Plan() = 0;
   virtual Status Step(std::uint64_t tokens, const StepPlan& plan) = 0;
 
   // Call before Step if the optimizer step had decoupled weight decay, as AdamW's has. `shares`
   // has, for each of SiteOptions::tensors, the share of its values that the decay took. In AdamW
   // that is the learning rate times the weight decay. Hubs then keep the decay from being amplified
-  // with the rest of the step.
+  // with the rest of the step. A loop without such decay calls ReportDecay({}) once.
   virtual Status ReportDecay(std::span<const float> shares, Rounding rounding) = 0;
   Status ReportDecay(std::span<const float> shares) {
     return ReportDecay(shares, Rounding::kNearest);
@@ -178,11 +189,10 @@ class Site {
   // Optional. A hash of a step's batch, by which `headwater status` finds sites with the same data.
   virtual void ReportBatch(std::uint64_t hash) = 0;
 
-  // Begins a step. Whatever has changed the parameters since the last Step, as a checkpoint's load
-  // does, is undone with a warning. The buffers are put back with them, unless the step before
-  // found such a change too. A loop that never calls it sends such a change as work. Call it
-  // once a step: Step fails after a second call that found a parameter changed. With `overlap`
-  // nothing is undone, and the call belongs right before each optimizer step.
+  // Begins a step. A load before the first step is undone with a warning, buffers included. Step
+  // fails if the parameters have changed since the last Step, or between two of these calls. With
+  // `overlap` or a mirror, nothing is compared or undone. With `overlap`, the call belongs right
+  // before each optimizer step.
   virtual void BeforeUpdate() = 0;
 
   // Hands in the last work, leaves the region, and waits for the verdict. It succeeds only if an
@@ -190,7 +200,8 @@ class Site {
   // dropped, and with kUnavailable if it was lost with its hub or has no verdict `within` that
   // time. Zero stands for a minute and ten of the run's periods between versions. It doesn't change
   // the weights, and a later call gives the same answer. If another rank is still busy after its
-  // last Step, the library hands in that one's part.
+  // last Step, the library hands in that one's part. With a stale mirror it fails with kInvalid,
+  // and the site stays joined: refresh the mirror, and call Step(0, {}) first.
   virtual Status Leave(std::chrono::milliseconds within) = 0;
   Status Leave() { return Leave({}); }
 
@@ -215,8 +226,7 @@ class Site {
  public:
   // Like BeforeUpdate, but a step that is under way is given up, and its changes to the parameters
   // are undone, as for a line search's next try. Buffers keep what that step wrote. It fails with
-  // `overlap`.
-  // New calls are declared last, since compiled programs know the others by their places.
+  // `overlap` or a mirror.
   virtual Status BeginAgain() = 0;
 
   // Asks the run for samples of these sets, and waits for the first. If no site has opened one of

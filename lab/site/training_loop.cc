@@ -189,6 +189,7 @@ Status Train(const SiteSettings& settings, const Record& record, const JoinFunct
                       .launch = settings.ranks > 1 ? launched->launch : 0,
                       .newest_seen = seen,
                       .overlap = true,
+                      .memory = TensorMemory::kWeights,
                       .events = RecordedEvents(record, state)};
   options.events.interrupted = [&] { return joining && stopped(); };
   const auto joined = join(std::move(options));

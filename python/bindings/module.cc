@@ -14,7 +14,6 @@
 #include <cstdlib>
 
 #include "base/dtypes.h"
-#include "client/site/keeping_site.h"
 #include "client/site/peers.h"
 #include "edits.h"
 #include "event_queue.h"
@@ -93,6 +92,7 @@ class PythonSite {
                         .ranks = ranks,
                         .launch = launch_,
                         .overlap = overlap,
+                        .memory = TensorMemory::kWeights,
                         .events = events_.Callbacks()};
     if (seen) {
       options.newest_seen = {std::get<0>(*seen), {std::get<1>(*seen), std::get<2>(*seen)}};
@@ -104,8 +104,7 @@ class PythonSite {
     site_ = *WithDevice([&] {
       if (device_) return JoinOnDevice(options, *device_);
       // The wrapper that overlaps has a copy of its own.
-      return overlap ? JoinInPlace(std::move(options))
-                     : JoinWithCopy(std::move(options), Mirroring::kNever);
+      return overlap ? JoinInPlace(std::move(options)) : Site::Join(std::move(options));
     });
   }
 
@@ -199,15 +198,13 @@ void BindTraining(nb::class_<PythonSite>& site) {
         }));
   });
   // One call, so that no signal's handler can end the program between the decay and its step.
-  site.def(
-      "plan_and_step",
-      [](PythonSite& self, std::uint64_t tokens, const std::optional<std::vector<float>>& decay) {
-        static_cast<void>(self.WithDevice([site = self.site(), tokens, &decay] {
-          const Status reported = decay ? site->ReportDecay(*decay) : Status();
-          return reported.ok() ? site->Step(tokens) : reported;
-        }));
-      },
-      nb::arg("tokens"), nb::arg("decay").none());
+  site.def("plan_and_step",
+           [](PythonSite& self, std::uint64_t tokens, const std::vector<float>& decay) {
+             static_cast<void>(self.WithDevice([site = self.site(), tokens, &decay] {
+               const Status reported = site->ReportDecay(decay);
+               return reported.ok() ? site->Step(tokens) : reported;
+             }));
+           });
   site.def("report_decay", [](PythonSite& self, const std::vector<float>& shares, bool unbiased) {
     const Rounding rounding = unbiased ? Rounding::kUnbiased : Rounding::kNearest;
     if (const Status status = self.site()->ReportDecay(shares, rounding); !status.ok())

@@ -78,7 +78,7 @@ class MarkingSite {
       auto site = Site::Join(OptionsOf(hub, rank));
       if (!site.ok()) return site.error();
       ranks_[rank] = *std::move(site);
-      return {};
+      return ranks_[rank]->ReportDecay({});
     });
   }
 
@@ -138,6 +138,7 @@ class MarkingSite {
                         .rank = rank,
                         .ranks = settings_.ranks,
                         .overlap = settings_.overlap,
+                        .memory = TensorMemory::kWeights,
                         .events = EventsOf(rank)};
     for (std::size_t index = 0; index < tensors_.size(); ++index) {
       const bool buffer = index % 2 == 1;

@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 from backups import STORED, ShapedRun, back_up
 from command import call, eventually, objects, output, refusal
-from headwater import ArraySite
 from hubs import Hubs, SharingHubs
 from local_run import LocalRun
+from open_site import OpenSite
 from safetensors.numpy import save_file
 
 WORDS = '{"words": "%s"}' % ("of the tokenizer " * 100_000)  # It takes several answers.
@@ -23,7 +23,7 @@ def tokenized(tmp_path):
     save_file(model, first / "model.safetensors")
     (first / "tokenizer.json").write_text(WORDS)
     with LocalRun(tmp_path / "run", start_from=first, regions=["north"]) as run:
-        run.join(ArraySite, model)
+        run.join(OpenSite, model)
         home = shutil.copytree(run.folder / "credentials", tmp_path / "hub/credentials").parent
         shutil.copy(run.folder / "cluster.toml", home)
         yield run, home

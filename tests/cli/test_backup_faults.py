@@ -10,8 +10,9 @@ import numpy as np
 import pytest
 from backups import ShapedRun, back_up, saved_in
 from command import BIN, REGIONS, call, eventually, objects, output, preloading, refusal
-from headwater import ArraySite, Data
+from headwater import Data
 from local_run import step_until
+from open_site import OpenSite
 
 # Of the calls on paths that match FAIL_PATH, it fails number FAIL_AT, or each one of FAIL_CALL.
 FAILING_CALLS = r"""
@@ -70,7 +71,7 @@ def run(tmp_path):
     """It has trained, and makes no more versions."""
     with ShapedRun(tmp_path / "run", "beat = 0.1") as started:
         model = {"w": np.zeros(2048, np.float32)}
-        site = started.join(ArraySite, model)
+        site = started.join(OpenSite, model)
         for batch in itertools.islice(site.batches(Data("rows", 1000), 4), 5):
             site.before_update()
             model["w"] += 1
@@ -171,7 +172,7 @@ def damaged(tmp_path):
     # A drain lists the kept versions, and the hub would then have a sound copy of their chapter.
     settings = 'beat = "fastest"\nround_steps = 1\nhistory = 0'
     with ShapedRun(tmp_path / "run", settings, regions=REGIONS) as run:
-        site = run.join(ArraySite, {"w": (weights := np.zeros(2048, np.float32))})
+        site = run.join(OpenSite, {"w": (weights := np.zeros(2048, np.float32))})
         chapter = run.folder / "data/north/chapters/000000.hw"
         while site.version.number < 1200:  # The hub has the last 1,024 entries in memory.
             step_until(

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 from backups import BACKUP_5_DIGEST, STORED, Saved, ShapedRun, back_up, digest_of_export
 from command import call, eventually, objects, output, refusal
-from headwater import ArraySite
 from hubs import SharingHubs
 from known_bug import known_bug
+from open_site import OpenSite
 
 DIGEST = "78b9103c96f81b67052477f0e5a975b4"
 
@@ -32,7 +32,7 @@ def test_a_stored_backup_starts_a_run_with_all_that_it_had(tmp_path):
         assert np.count_nonzero(first_momentum) == 1024
 
         model = {"dense": np.zeros((32, 64), np.float32), "statistic": np.zeros(3, np.float32)}
-        progress = run.join(ArraySite, model, buffers=["statistic"]).progress
+        progress = run.join(OpenSite, model, buffers=["statistic"]).progress
         assert (progress.steps, progress.tokens, progress.unit) == (1000, 4000, "tokens")
         assert model["statistic"].all()
 
@@ -47,7 +47,7 @@ def test_a_stored_backup_of_format_5_has_its_quarantine_and_its_revocation_too(t
         assert again.values == Saved(0, "", stored).values
         assert np.count_nonzero(np.frombuffer(again.values, np.float32)[1024:2048]) == 1024
         model = {"dense": np.zeros((32, 64), np.float32), "statistic": np.zeros(3, np.float32)}
-        assert run.join(ArraySite, model, buffers=["statistic"]).progress.lineage
+        assert run.join(OpenSite, model, buffers=["statistic"]).progress.lineage
     assert "lacks the model's configuration" in output(*init(tmp_path / "other", stored))
     # Only the old run's authority, which isn't kept, could put the list in force.
     assert b"gone" in (tmp_path / "run/first-backup/backup.hw").read_bytes()

@@ -5,7 +5,7 @@ import subprocess
 import numpy as np
 from backups import ShapedRun, back_up, saved_in
 from command import BIN, preloading
-from headwater import ArraySite
+from open_site import OpenSite
 
 # Version 0 has weights of one and no momentum, so a long run of zeros is momentum.
 FLIP_MOMENTUM = r"""
@@ -25,7 +25,7 @@ int SSL_read_ex(void* ssl, char* bytes, size_t room, size_t* count) {
 
 def test_a_backup_with_a_flipped_bit_in_its_momentum_is_not_confirmed(tmp_path):
     with ShapedRun(tmp_path / "run", "") as run:
-        run.join(ArraySite, {"w": np.ones(2048, np.float32)})
+        run.join(OpenSite, {"w": np.ones(2048, np.float32)})
         back_up(run.folder, tmp_path / "sound", "--local")
         words = "backup", run.folder, tmp_path / "flipped", "--local", "--timeout-s=60"
         command = [*preloading(FLIP_MOMENTUM, tmp_path), BIN / "headwater", *words]

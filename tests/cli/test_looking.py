@@ -11,6 +11,7 @@ import pytest
 from backups import STORED
 from command import BIN, REGIONS, call, eventually, objects, output, refusal
 from hubs import Hubs
+from open_site import OpenSite
 
 
 def notes(hubs, region):
@@ -122,7 +123,7 @@ def test_a_tensors_name_writes_no_line_of_its_own_into_the_log(tmp_path):
         hubs.advance("north")
         arrays = {"w\nforged\x1b[2J\u202e": np.ones(1000, np.float32)}
         with pytest.raises(headwater.HeadwaterError):
-            headwater.ArraySite(
+            OpenSite(
                 arrays,
                 hubs.site_addresses("north")[0],
                 credentials=str(hubs.issue("b", "north")),

@@ -4,14 +4,15 @@ from contextlib import ExitStack
 
 import numpy as np
 from command import output
-from headwater import ArraySite, Reader
+from headwater import Reader
 from local_run import LocalRun
+from open_site import OpenSite
 from readers import credential_of
 
 
 def test_a_hub_serves_a_hundred_readers(tmp_path):
     with LocalRun(tmp_path / "run", regions=["north"]) as run, ExitStack() as held:
-        run.join(ArraySite, {"w": np.zeros(8, np.float32)})
+        run.join(OpenSite, {"w": np.zeros(8, np.float32)})
 
         def hold(readers, timeout_s):
             for _ in range(readers):

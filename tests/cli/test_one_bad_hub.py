@@ -14,10 +14,10 @@ import numpy as np
 import pytest
 from backups import ShapedRun
 from command import REGIONS, call, eventually, objects, output, refusal
-from headwater import ArraySite
 from hubs import Hubs
 from known_bug import known_bug
 from local_run import step_until
+from open_site import OpenSite
 
 ALL = [*REGIONS, "south"]
 
@@ -181,7 +181,7 @@ def run(tmp_path):
     """Its ledger has a chapter."""
     settings = 'beat = "fastest"\nround_steps = 1\nhistory = 0'
     with ShapedRun(tmp_path / "run", settings, regions=REGIONS) as run:
-        site = run.join(ArraySite, {"w": (weights := np.zeros(2048, np.float32))})
+        site = run.join(OpenSite, {"w": (weights := np.zeros(2048, np.float32))})
         while site.version.number < 1200:  # A hub has the last 1,024 entries in memory.
             step_until(
                 lambda last=site.version.number: site.version.number > last,
@@ -240,7 +240,7 @@ def test_voters_that_have_all_lost_a_chapter_vote_on(run):
     hubs.serve_all()
     eventually(lambda: all(hubs.status(region).get("voting") for region in REGIONS))
     assert "chapter 0 of the ledger is damaged" in output("status", run.folder)
-    site = run.join(ArraySite, {"w": (weights := np.zeros(2048, np.float32))})
+    site = run.join(OpenSite, {"w": (weights := np.zeros(2048, np.float32))})
     goal = site.version.number + 3
     step_until(
         lambda: site.version.number >= goal,

@@ -9,11 +9,11 @@ from pathlib import Path
 import numpy as np
 import pytest
 from command import eventually, objects, output
-from headwater import ArraySite
 from headwater_lab.running.rot import flip
 from hubs import SharingHubs
 from known_bug import known_bug
 from local_run import step_until
+from open_site import OpenSite
 
 STORED = Path(__file__).resolve().parent / "stored"
 ORIGIN, REGION, ALL, MARK, SPACER = -6, -2, -3, -2, -7  # Tags, as in docs/internals/formats.md.
@@ -114,7 +114,7 @@ def test_a_new_region_is_promoted_and_its_vote_carries_the_run(tmp_path, name):
             key: np.zeros(shape, np.int64 if key == "count" else np.float32)
             for key, shape in shapes.items()
         }
-        site = ArraySite(
+        site = OpenSite(
             model,
             buffers=buffers,
             name="new",

@@ -7,13 +7,13 @@ import shutil
 import signal
 import subprocess
 
-import headwater
 import numpy as np
 import pytest
 from command import BIN, REGIONS, eventually, objects, output, refusal
 from headwater_lab.running.ports import reserve_ports
 from hubs import SufferingHub
 from known_bug import known_bug
+from open_site import OpenSite
 from safetensors.numpy import load_file, save_file
 
 
@@ -416,7 +416,7 @@ def test_only_the_stripe_of_a_lost_machine_moves_between_a_site_and_its_hub(make
     def shifts():
         return {model["hub_nonce"] for model in cluster.events("oslo", "model")}
 
-    with headwater.ArraySite(weights, hub, credentials=credentials, name="oslo"):
+    with OpenSite(weights, hub, credentials=credentials, name="oslo"):
         for lost, how in (2, signal.SIGKILL), (0, signal.SIGKILL), (1, signal.SIGTERM):
             before = eventually(shifts)
             cluster.signal(lost, how)
@@ -659,7 +659,7 @@ def test_stripes_fill_a_sites_model_from_a_file_that_does_not_describe_it(make, 
         "credentials": cluster.folder / "credentials/site-north.pem",
     }
     tensors["own"], arrays["own"] = np.ones(3, np.float32), np.ones(3, np.float32)
-    with headwater.ArraySite(arrays, f"127.0.0.1:{cluster.port + 1}", **options):
+    with OpenSite(arrays, f"127.0.0.1:{cluster.port + 1}", **options):
         output("export", cluster.folder, again, "--region", REGIONS[-1])
     np.testing.assert_equal(load_file(again), tensors)
     np.testing.assert_allclose(arrays["z"], tensors["z"], atol=0.05)

@@ -162,9 +162,10 @@ TEST_P(Stripes, EachStripeGetsItsPartOfAnUpdateWhileTheOthersAreNotReading) {
   frame.mutable_call();
   hubs_[0].Write(frame);
   StepUntil([&] { return site_->Plan().seal; });
+  site_->BeforeUpdate();
   x_[99] += 3;
   x_[100] += 4;
-  ASSERT_TRUE(site_->Step(1).ok());
+  ASSERT_TRUE(site_->ReportDecay({}).ok() && site_->Step(1).ok());
   Bytes body;
   frame.mutable_credit()->set_update(hubs_[0].Read(body).offer().update());
   hubs_[0].Write(frame);

@@ -26,10 +26,12 @@ Status Train(const HubAddress& hub, const std::string& name, std::uint64_t size)
                   .tensors = {{{.name = "marks", .shape = {size}}, weights.data(), 0, size}},
                   .events = events});
   HW_TRY(site);
+  HW_TRY((*site)->ReportDecay({}));
   const auto sampler = (*site)->OpenData({.sets = {{.name = "rows", .size = size}}, .batch = 3});
   HW_TRY(sampler);
   for (Batch batch; (batch = (*sampler)->Take()).supply != Supply::kDone;) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    (*site)->BeforeUpdate();
     std::vector<std::uint64_t> indexes;
     for (const DataSample& sample : batch.samples) weights[indexes.emplace_back(sample.index)] += 1;
     fmt::print("step {}\n", fmt::join(indexes, " "));

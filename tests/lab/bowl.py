@@ -18,5 +18,6 @@ if not sys.argv[1:]:
     with headwater.ArraySite({"weights": weights}) as site:
         for _ in range(100):
             time.sleep(float(os.environ["HEADWATER_LAB_STEP_MS"]) / 1000)
+            site.before_update()
             weights += 0.02 * (BOTTOM - weights)
-            site.step()
+            site.step(arrays={"weights": weights}, decay=0)

@@ -20,8 +20,9 @@ with tempfile.TemporaryDirectory() as folder:
             {"w": weights}, "127.0.0.1:27401", credentials=credentials
         ) as site:
             while site.progress.tokens == 0:
+                site.before_update()
                 weights += 0.001
-                site.step(1)
+                site.step(1, arrays={"w": weights}, decay=0)
                 time.sleep(0.01)
         subprocess.run(["headwater", "export", run, exported], check=True)
     finally:

@@ -6,6 +6,7 @@ import pytest
 from command import objects, output
 from hubs import SharingHubs
 from local_run import PATIENCE_S, LocalRun, step_until
+from open_site import OpenSite
 
 VALUES = 40_000
 SIGNAL = np.random.default_rng(0).standard_normal(VALUES, np.float32)
@@ -23,7 +24,7 @@ class Member:
         self.name, self.sign, self.dice = f"site-{number}", 1, np.random.default_rng(number + 1)
         self.weights, self.drift, self.hardness = np.ones(VALUES, np.float32), 0, 0
         self.slope, self.rows = 0, ROWS
-        self.site = headwater.ArraySite(
+        self.site = OpenSite(
             {"w": self.weights},
             name=self.name,
             hub=",".join(hubs.site_addresses(region)),

@@ -4,15 +4,15 @@ from contextlib import nullcontext
 
 import numpy as np
 import pytest
-from headwater import ArraySite
 from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun, step_until
+from open_site import OpenSite
 from safetensors.numpy import load_file
 
 
 def join(run, region="north", **buffers):
     arrays = {"w": np.zeros(128, np.float32), **buffers}
-    return run.join(ArraySite, arrays, buffers=list(buffers), region=region)
+    return run.join(OpenSite, arrays, buffers=list(buffers), region=region)
 
 
 def pass_versions(site, *steps):

@@ -5,8 +5,8 @@ import shutil
 
 import numpy as np
 import pytest
-from headwater import ArraySite
 from local_run import PATIENCE_S, LocalRun, headwater_command, step_until
+from open_site import OpenSite
 from safetensors.numpy import load_file
 
 VALUES = 2**18
@@ -51,8 +51,8 @@ def test_a_delta_with_a_small_share_is_whole_in_its_own_version(tmp_path):
     """So a restore of that version, or a later fault, has nothing of it to drop."""
     with LocalRun(tmp_path / "run", settings(1.2)) as run:
         small, large = np.zeros(VALUES, np.float32), np.zeros(VALUES, np.float32)
-        site = run.join(ArraySite, {"w": small})
-        other = run.join(ArraySite, {"w": large}, region="south")
+        site = run.join(OpenSite, {"w": small})
+        other = run.join(OpenSite, {"w": large}, region="south")
         small += 2 * WORK
         steps = busy_step(site, small), busy_step(other, large, tokens=9)
         step_until(lambda: site.version.number >= 3 and first_applied(run), *steps)
@@ -65,7 +65,7 @@ def test_a_reboot_takes_nothing_of_an_applied_delta(tmp_path):
     run = LocalRun(tmp_path / "run", settings(1.2), regions=["north"])
     with run.served_apart() as hubs:
         weights = np.zeros(VALUES, np.float32)
-        site = run.join(ArraySite, {"w": weights})
+        site = run.join(OpenSite, {"w": weights})
         weights += change
         for version in (1, 2, 3):  # The noise would grow with more busy steps.
             busy_step(site, weights, where=IS_BUSY)()
@@ -75,7 +75,7 @@ def test_a_reboot_takes_nothing_of_an_applied_delta(tmp_path):
         site.close()
         shutil.rmtree(run.folder / "north.run")
         run.serve("north")
-        site = run.join(ArraySite, {"w": weights})
+        site = run.join(OpenSite, {"w": weights})
         step_until(lambda: site.version.number >= 8, lambda: site.step(1))
         site.leave(PATIENCE_S)
         assert times_in(run.exported()["w"], change) == pytest.approx(1, abs=0.05)
@@ -84,13 +84,13 @@ def test_a_reboot_takes_nothing_of_an_applied_delta(tmp_path):
 def test_an_applied_delta_counts_once_after_all_hubs_have_crashed(tmp_path):
     with LocalRun(tmp_path / "run", settings(1.2, lan_bits=5)) as run:
         weights = np.zeros(VALUES, np.float32)
-        site = run.join(ArraySite, {"w": weights})
+        site = run.join(OpenSite, {"w": weights})
         weights += WORK
         step_until(lambda: site.version.number >= 1, lambda: site.step(1))
         run.crash()
         site.close()
         run.start()
-        site = run.join(ArraySite, {"w": weights})
+        site = run.join(OpenSite, {"w": weights})
         step_until(lambda: site.version.number >= 12, lambda: site.step(1))
         site.leave(PATIENCE_S)
         assert times_in(run.exported()["w"], WORK) == pytest.approx(1, abs=0.02)
@@ -100,8 +100,8 @@ def test_a_hub_that_stops_takes_nothing_of_an_applied_delta(tmp_path):
     run = LocalRun(tmp_path / "run", settings(1.2), regions=["north", "south", "west"])
     with run.served_apart() as hubs:
         weights = np.zeros(VALUES, np.float32)
-        site = run.join(ArraySite, {"w": weights})
-        other = run.join(ArraySite, {"w": weights.copy()}, region="west")
+        site = run.join(OpenSite, {"w": weights})
+        other = run.join(OpenSite, {"w": weights.copy()}, region="west")
         step_until(lambda: site.version.number >= 3, lambda: other.step(1), lambda: site.step(0))
         weights += WORK
         site.step(1)
@@ -119,7 +119,7 @@ def test_a_small_change_in_a_busy_block_is_in_its_own_version(tmp_path, wan_bits
     change = np.where(IS_BUSY, 0, size).astype(np.float32)
     with LocalRun(tmp_path / "run", settings(wan_bits, lan_bits), regions=["north"]) as run:
         weights = np.zeros(VALUES, np.float32)
-        site = run.join(ArraySite, {"w": weights})
+        site = run.join(OpenSite, {"w": weights})
         weights += change
         step_until(lambda: site.version.number >= 1, busy_step(site, weights, where=IS_BUSY))
         assert times_in(step_of(run, 1), change) == pytest.approx(1, abs=0.12)
@@ -130,7 +130,7 @@ def test_with_no_settings_every_step_is_in_the_model_after_a_clean_stop_of_three
     steps = np.random.default_rng(2).standard_normal((24, VALUES), np.float32)
     with LocalRun(tmp_path / "run", "", regions=["north", "south", "west"]) as run:
         weights = np.zeros(VALUES, np.float32)
-        site = run.join(ArraySite, {"w": weights})
+        site = run.join(OpenSite, {"w": weights})
         for version, some in enumerate(np.split(steps, 4), 1):
             for step in some:
                 weights += step

@@ -4,9 +4,8 @@ import time
 
 import numpy as np
 import pytest
-from headwater import ArraySite
-from known_bug import known_bug
 from local_run import PATIENCE_S, REGIONS, LocalRun, step_until
+from open_site import OpenSite
 
 DECAY, STEPS = 2e-4, 300
 IDLE = np.arange(256) % 8 == 0
@@ -19,7 +18,7 @@ def times_that_decay_acts(folder, reported):
     with LocalRun(folder, hub="") as run:
         models = [first.copy() for _ in range(4)]
         sites = [
-            run.join(ArraySite, {"w": weights}, region=region)
+            run.join(OpenSite, {"w": weights}, region=region)
             for weights, region in zip(models, 2 * REGIONS, strict=True)
         ]
         for _ in range(STEPS):
@@ -43,17 +42,11 @@ def test_reported_decay_acts_once_on_values_without_gradient(tmp_path):
     assert drift < 0.001
 
 
-def test_unreported_decay_acts_once(tmp_path):
-    times, _ = times_that_decay_acts(tmp_path / "run", 0)
-    with known_bug("decay that a site doesn't report is amplified as work"):
-        assert times < 1.3
-
-
 def test_values_that_no_site_writes_stay_beside_others_that_shrink(tmp_path):
     first = np.random.default_rng(0).standard_normal(4096, np.float32)
     with LocalRun(tmp_path / "run", hub="") as run:
         weights = first.copy()
-        site = run.join(ArraySite, {"w": weights})
+        site = run.join(OpenSite, {"w": weights})
 
         def step():
             weights[:2048] *= np.float32(0.999)
@@ -67,7 +60,7 @@ def test_values_that_no_site_writes_stay_beside_others_that_shrink(tmp_path):
 def test_a_site_with_very_many_tensors_may_report_decay(tmp_path):
     with LocalRun(tmp_path / "run", LocalRun.PLAIN.replace("bits = 8", "bits = 32")) as run:
         weights = np.ones((40_000, 1), np.float32)
-        site = run.join(ArraySite, {str(index): row for index, row in enumerate(weights)})
+        site = run.join(OpenSite, {str(index): row for index, row in enumerate(weights)})
         weights *= np.float32(0.99)
         site.step(1, decay=0.01)
         step_until(lambda: site.receipts, lambda: site.step(0))

@@ -5,8 +5,8 @@ import subprocess
 
 import numpy as np
 import pytest
-from headwater import ArraySite
 from local_run import PATIENCE_S, output_of
+from open_site import OpenSite
 from safetensors.numpy import load_file
 
 # Steps without tokens aren't sent, so all that the run gets of these comes from the program's end.
@@ -17,8 +17,14 @@ def train():
     global site, weights
     weights = numpy.zeros(300, numpy.float32)
     site = headwater.ArraySite({"w": weights})
+    site.before_update()
     weights += 1
+    site._native.report_decay([], False)
     site._native.step(1, (False, False, 0))
+
+def step():
+    site.before_update()
+    site.step(1, arrays={"w": weights}, decay=0)
 
 def fail():
     train()
@@ -53,7 +59,7 @@ if __name__ == "__main__":
 def weights_after_one_more_step(run):
     """The run's own, since a version with that step holds all earlier work."""
     weights = np.zeros(300, np.float32)
-    site = run.join(ArraySite, {"w": weights})
+    site = run.join(OpenSite, {"w": weights})
     site.step(1)
     site.leave(PATIENCE_S)
     return load_file(run.export())["w"]
@@ -156,7 +162,7 @@ class SlowLoss:
         return 1.0
 def go_on():
     site.report_loss(SlowLoss())
-    site.step(1)
+    step()
     try:
         while True:
             site.step(0)
@@ -177,7 +183,7 @@ assert order == ["step", "leave"], order
 def test_receipts_go_on_if_nothing_can_be_written(run, monkeypatch, broken):
     program = f"""{PROGRAM}
 train()
-site.step(1)
+step()
 site.leave({PATIENCE_S})
 assert [each.verdict for each in site.receipts] == ["applied"], site.receipts
 """

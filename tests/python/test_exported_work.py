@@ -11,9 +11,9 @@ import numpy as np
 import pytest
 from backups import digest_of_export
 from command import eventually, objects, output
-from headwater import ArraySite
 from hubs import SharingHubs
 from local_run import PATIENCE_S, LocalRun, step_until
+from open_site import OpenSite
 
 LOSSLESS = "wan_bits = 32\nlan_bits = 32\nbeat = 0.1"
 
@@ -39,7 +39,7 @@ def test_one_region_exports_the_sum_of_its_steps_at_any_pace(tmp_path, seed):
     made = np.zeros_like(marks)
     run = lossless_run(tmp_path / "run", ["north"])
     with run.served_apart() as hubs:
-        site = run.join(ArraySite, {"marks": marks})
+        site = run.join(OpenSite, {"marks": marks})
         events = dice.sample(["drain", "drain", "outage", "outage", *[""] * 7], 11)
         for place, event in enumerate([*events, ""]):
             step_s = dice.choice([0.002, 0.01, 0.04])
@@ -65,7 +65,7 @@ def test_one_region_exports_the_sum_of_its_steps_at_any_pace(tmp_path, seed):
 
 def train_and_drain(run, weights):
     """Returns the running mean's number."""
-    site = run.join(ArraySite, {"w": weights})
+    site = run.join(OpenSite, {"w": weights})
     for _ in range(10):
         weights += 0.1
         site.step(1)
@@ -110,7 +110,7 @@ def test_a_drain_closes_a_restored_version_and_a_repeated_restore_keeps_its_undo
 
 def test_a_drain_closes_no_version_twice(tmp_path):
     with lossless_run(tmp_path / "run", ["north"], "outer_rate = 0.7\nouter_momentum = 0.9") as run:
-        with run.join(ArraySite, {"w": (weights := np.zeros(8, np.float32))}) as site:
+        with run.join(OpenSite, {"w": (weights := np.zeros(8, np.float32))}) as site:
             weights += 1
             site.step(1)
         output("drain", run.folder)
@@ -139,7 +139,7 @@ class Decayer:
 
     def __init__(self, run, region):
         self.arrays = {"w": np.zeros(1024, np.float32), "idle": np.full(128, 0.1, np.float32)}
-        self.site = run.join(ArraySite, self.arrays, region=region)
+        self.site = run.join(OpenSite, self.arrays, region=region)
 
     def step(self, decay=0.0):
         for array in self.arrays.values():

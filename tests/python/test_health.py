@@ -7,6 +7,7 @@ import headwater
 import numpy as np
 import pytest
 from local_run import PATIENCE_S, LocalRun, headwater_command, step_until
+from open_site import OpenSite
 
 
 class Walker:
@@ -14,7 +15,7 @@ class Walker:
 
     def __init__(self, run, seed, tokens=100, loss=None, **options):
         self.weights, self.dice = np.ones(1024, np.float32), np.random.default_rng(seed)
-        self.site = run.join(headwater.ArraySite, {"w": self.weights}, **options)
+        self.site = run.join(OpenSite, {"w": self.weights}, **options)
         self.tokens, self.loss = tokens, loss
 
     def step(self):
@@ -152,7 +153,7 @@ def test_the_books_have_a_refused_update_and_the_record_the_dropped_steps(tmp_pa
     monkeypatch.setenv("HEADWATER_RECORD", str(record := tmp_path / "record"))
     with LocalRun(tmp_path / "run", regions=["north"]) as run:
         weights, tokens = np.zeros(1024, np.float32), []
-        site = run.join(headwater.ArraySite, {"w": weights})
+        site = run.join(OpenSite, {"w": weights})
 
         def step():
             weights[:] += 0.001

@@ -4,8 +4,8 @@ import signal
 
 import numpy as np
 import pytest
-from headwater import ArraySite
 from local_run import PATIENCE_S, LocalRun, step_until
+from open_site import OpenSite
 
 
 # A hub that knows no usual size still refuses 10,000, but not what its codes leave out.
@@ -15,7 +15,7 @@ def test_a_huge_step_stays_out_after_a_crash(tmp_path, size, is_lost):
     run = LocalRun(tmp_path / "run", f"{LocalRun.QUICK}\nlan_bits = 5", regions=["north"])
     with run.served_apart() as hubs:
         weights = 0.02 * random.standard_normal(4096, np.float32)
-        site = run.join(ArraySite, {"w": weights})
+        site = run.join(OpenSite, {"w": weights})
 
         def step(size=1e-4):
             np.add(weights, size * random.standard_normal(4096, np.float32), out=weights)

@@ -5,13 +5,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from headwater import ArraySite, HeadwaterError, _native
+from headwater import HeadwaterError, _native
 from headwater.arrays import TYPES
 from headwater.records import Plan
 from headwater.settings import find_settings
 from headwater.site import Site
 from known_bug import known_bug
 from local_run import step_until
+from open_site import OpenSite
 
 
 def join_rank(half, rank, hub, credentials, name):
@@ -25,8 +26,10 @@ def test_a_rank_learns_its_updates_fate_though_its_hub_and_its_peer_ended(voting
         return voting_run.join(join_rank, halves[rank], rank, name="both")
 
     def step(seal):
-        halves[:] += 0.001
-        for each in ranks:
+        for each, half in zip(ranks, halves, strict=True):
+            each._native.before_update()
+            half += 0.001
+            each._native.report_decay([], False)
             each._native.step(1, Plan(False, seal, 0))
 
     halves = np.ones((2, 128), np.float32)
@@ -39,7 +42,7 @@ def test_a_rank_learns_its_updates_fate_though_its_hub_and_its_peer_ended(voting
     voting_run.crash()
     ranks[1].close()
     voting_run.start()
-    other = voting_run.join(ArraySite, {"w": np.ones(256, np.float32)})
+    other = voting_run.join(OpenSite, {"w": np.ones(256, np.float32)})
     step_until(lambda: other.version.number > 3, lambda: other.step(1))
     with pytest.raises(HeadwaterError) as raised:
         ranks[0].leave(5)

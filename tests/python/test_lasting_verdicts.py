@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 from backups import STORED, ShapedRun, back_up
 from command import objects, output
-from headwater import ArraySite
 from hubs import SharingHubs
 from local_run import LocalRun, step_until
+from open_site import OpenSite
 
 STEP = 1e-3
 VALUES = 4096
@@ -21,7 +21,7 @@ class Marker:
     def __init__(self, hubs, place):
         self.place, self.marks = place, np.ones(VALUES, np.float32)
         self.rate, self.decay, self.steps = 1, 0, 0
-        self.site = ArraySite(
+        self.site = OpenSite(
             {"marks": self.marks},
             name=f"site-{place}",
             hub=",".join(hubs.site_addresses("north")),
@@ -148,14 +148,14 @@ def test_a_backup_has_the_quarantines_of_its_day_and_its_sites_can_get_one(tmp_p
     with ShapedRun(tmp_path / "second", "", *options, regions=("east", "north")) as run:
         step_until(lambda: states(run) == [("oslo", "ordered")])
         model = {"dense": np.zeros((32, 64), np.float32), "statistic": np.zeros(3, np.float32)}
-        site = run.join(ArraySite, model, buffers=["statistic"], name="oslo")
+        site = run.join(OpenSite, model, buffers=["statistic"], name="oslo")
         step_until(lambda: site.receipts, lambda: site.step(1))
         assert quarantined(site.receipts[0])
 
 
 def test_a_past_quarantine_is_no_pause_that_a_region_must_make_up(plain_run):
     north, south = (
-        plain_run.join(ArraySite, {"w": np.zeros(4, np.float32)}, region=region)
+        plain_run.join(OpenSite, {"w": np.zeros(4, np.float32)}, region=region)
         for region in ("north", "south")
     )
 

@@ -6,14 +6,15 @@ import threading
 
 import numpy as np
 import pytest
-from headwater import ArraySite, UnavailableError
+from headwater import UnavailableError
 from local_run import PATIENCE_S, LocalRun, step_until
+from open_site import OpenSite
 from tally import Tally
 
 
 def site_after_a_step(run, before_step=lambda: None):
     weights = np.zeros(300, np.float32)
-    site = run.join(ArraySite, {"w": weights})
+    site = run.join(OpenSite, {"w": weights})
     before_step()
     weights += 1
     site.step(1)
@@ -29,7 +30,7 @@ def test_a_version_holds_the_last_work_however_often_the_site_leaves(run):
 
 def test_the_last_work_does_not_wait_for_a_slow_beat(tmp_path):
     with LocalRun(tmp_path / "run", "beat = 3600") as run:
-        stays = run.join(ArraySite, {"w": np.zeros(300, np.float32)}, region="south")
+        stays = run.join(OpenSite, {"w": np.zeros(300, np.float32)}, region="south")
         for _ in range(3):
             site = site_after_a_step(run)
             leaving = threading.Thread(target=site.leave, args=[PATIENCE_S])
@@ -58,7 +59,9 @@ import atexit, multiprocessing, sys, numpy, headwater
 def train():
     weights = numpy.zeros(300, numpy.float32)
     site = headwater.ArraySite({"w": weights})
+    site.before_update()
     weights += float(sys.argv[2])
+    site._native.report_decay([], False)
     site._native.step(1, (False, False, 0))
 
 if __name__ == "__main__" and sys.argv[1] == "main":

@@ -6,9 +6,9 @@ from itertools import pairwise
 
 import numpy as np
 import pytest
-from headwater import ArraySite
 from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun, headwater_command, step_until
+from open_site import OpenSite
 
 STEP = 1e-3 * np.outer(*(np.linspace(1, 2, side, dtype=np.float32) for side in (32, 64)))
 
@@ -22,7 +22,7 @@ def train_through_an_outage(folder, regions, max_staleness):
     with run:
         models = [np.zeros_like(STEP) for _ in regions]
         sites = [
-            run.join(ArraySite, {"w": weights}, region=region)
+            run.join(OpenSite, {"w": weights}, region=region)
             for weights, region in zip(models, regions, strict=True)
         ]
 
@@ -76,9 +76,9 @@ def test_a_clean_restart_of_all_hubs_discounts_no_work(tmp_path):
 
 def test_a_far_faster_region_that_joins_is_not_taken_for_the_end_of_an_outage(tmp_path):
     with LocalRun(tmp_path / "run", hub="beat = 1") as run:
-        slow = run.join(ArraySite, {"w": np.zeros_like(STEP)})
+        slow = run.join(OpenSite, {"w": np.zeros_like(STEP)})
         step_until(lambda: slow.version.number >= 4, lambda: (slow.step(1000), time.sleep(0.2)))
-        fast = run.join(ArraySite, {"w": np.zeros_like(STEP)}, region="south")
+        fast = run.join(OpenSite, {"w": np.zeros_like(STEP)}, region="south")
 
         def train():
             slow.step(1000)

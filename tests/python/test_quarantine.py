@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from command import eventually, objects, output, refusal
 from local_run import PATIENCE_S, step_until
+from open_site import OpenSite
 from tally import Tally
 
 ODD = 'sør "1"'
@@ -18,7 +19,7 @@ class Marker:
 
     def __init__(self, run, place, **options):
         self.place, self.marks = place, np.zeros(4, np.float32)
-        self.site = run.join(headwater.ArraySite, {"marks": self.marks}, **options)
+        self.site = run.join(OpenSite, {"marks": self.marks}, **options)
 
     def step(self):
         self.marks[self.place] += 1

@@ -11,6 +11,7 @@ import pytest
 from command import BIN, eventually, objects, output, refusal
 from hubs import SharingHubs
 from local_run import PATIENCE_S, LocalRun, step_until
+from open_site import OpenSite
 from readers import credential_of, reader_of
 from safetensors.numpy import load_file
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
@@ -23,7 +24,7 @@ class Walker:
         self.dice = np.random.default_rng(1)
         self.weights = self.dice.standard_normal((300, 301), np.float32)
         tensors = {"w": self.weights, "b": np.ones(7, np.float32), **(buffers or {})}
-        self.site = run.join(headwater.ArraySite, tensors, buffers=list(buffers or ()))
+        self.site = run.join(OpenSite, tensors, buffers=list(buffers or ()))
 
     def step(self):
         self.weights[0] += 0.001 * self.dice.standard_normal(301, np.float32)

@@ -2,15 +2,15 @@
 
 import numpy as np
 from command import objects, output
-from headwater import ArraySite
 from headwater.clock import Clock, Reading
 from local_run import LocalRun, step_until
+from open_site import OpenSite
 
 
 def test_a_sites_schedule_goes_back_with_the_run_and_forward_with_the_undo(tmp_path):
     with LocalRun(tmp_path, f"{LocalRun.QUICK}\ncheckpoint_every = 100") as run:
         weights = np.zeros(512, np.float32)
-        site = run.join(ArraySite, {"w": weights})
+        site = run.join(OpenSite, {"w": weights})
 
         def step():
             site.catch_up()
@@ -60,7 +60,7 @@ def test_steps_that_a_site_made_alone_before_a_rewind_dont_put_it_ahead():
 def test_a_late_undo_of_a_rewind_takes_that_versions_steps(tmp_path):
     with LocalRun(tmp_path, f"{LocalRun.QUICK}\ncheckpoint_every = 100", regions=["north"]) as run:
         weights = np.zeros(512, np.float32)
-        site = run.join(ArraySite, {"w": weights})
+        site = run.join(OpenSite, {"w": weights})
         step = lambda: np.add(weights, 1e-3, out=weights), lambda: site.step(10)
         step_until(lambda: site.version.number >= 3, *step)
         output("pin", run.folder, 3)

@@ -1,8 +1,8 @@
 """The codec's noise leaves the export, also in values that no gradient corrects."""
 
 import numpy as np
-from headwater import ArraySite
 from local_run import PATIENCE_S, LocalRun, step_until
+from open_site import OpenSite
 
 SETTINGS = LocalRun.PLAIN.replace("wan_bits = 8", "wan_bits = 1.2\nlan_bits = 32")
 VALUES = 2**15
@@ -15,7 +15,7 @@ def errors_after(folder, scales, sizes):
     weights = {name: np.zeros(scale.shape, np.float32) for name, scale in scales.items()}
     sums = {name: np.zeros(scale.shape) for name, scale in scales.items()}
     with LocalRun(folder / "run", SETTINGS, regions=["north"]) as run:
-        site = run.join(ArraySite, weights)
+        site = run.join(OpenSite, weights)
         for tokens, size in enumerate(sizes):
             for name, scale in scales.items():
                 change = size * scale * random.standard_normal(scale.shape)

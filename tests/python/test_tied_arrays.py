@@ -2,14 +2,15 @@
 
 import numpy as np
 import pytest
-from headwater import ArraySite, HeadwaterError
+from headwater import HeadwaterError
 from local_run import PATIENCE_S, step_until
+from open_site import OpenSite
 
 
 def test_one_array_under_two_names_is_shared_once(plain_run):
     ours, theirs = np.zeros((2, 300), np.float32)
-    site = plain_run.join(ArraySite, {"embedding": ours, "head": ours})
-    other = plain_run.join(ArraySite, {"embedding": theirs, "head": theirs[:]}, region="south")
+    site = plain_run.join(OpenSite, {"embedding": ours, "head": ours})
+    other = plain_run.join(OpenSite, {"embedding": theirs, "head": theirs[:]}, region="south")
     ours += 1
     site.step(decay={"head": 0})
     site.leave(PATIENCE_S)
@@ -21,4 +22,4 @@ def test_one_array_under_two_names_is_shared_once(plain_run):
 def test_other_overlaps_are_refused(run, part):
     memory = np.zeros(600, np.float32)
     with pytest.raises(HeadwaterError, match='"a" and "b" overlap'):
-        run.join(ArraySite, {"a": memory[:300], "b": memory[part]})
+        run.join(OpenSite, {"a": memory[:300], "b": memory[part]})

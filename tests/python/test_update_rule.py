@@ -5,8 +5,8 @@ import time
 
 import numpy as np
 import pytest
-from headwater import ArraySite
 from local_run import PATIENCE_S, REGIONS, LocalRun, headwater_command, step_until
+from open_site import OpenSite
 
 SHAPE = (32, 64)
 
@@ -30,7 +30,7 @@ def test_two_regions_whose_sites_have_momentum_settle_on_idle_links(tmp_path):
         loops = []
         for region in REGIONS:
             weights = noise(0)
-            site = run.join(ArraySite, {"w": weights}, region=region)
+            site = run.join(OpenSite, {"w": weights}, region=region)
             loops.append((site, weights, noise(len(loops) + 1)))
         for _ in range(400):
             for site, weights, velocity in loops:
@@ -50,7 +50,7 @@ def test_the_export_of_a_short_run_holds_all_of_its_work(tmp_path, ending, bits)
     hub = f"wan_bits = {bits}" if bits else ""
     with LocalRun(tmp_path / "run", hub=hub, regions=["north"]) as run:
         weights, work = np.zeros(SHAPE[0] * SHAPE[1], np.float32), noise(1)
-        site = run.join(ArraySite, {"w": weights})
+        site = run.join(OpenSite, {"w": weights})
         weights += work.ravel()
         site.step(1)
         if ending == "leave":
@@ -71,7 +71,7 @@ def test_a_run_closes_only_once_its_last_site_has_left_and_can_then_go_on(tmp_pa
         for _ in range(2):
             models = [np.zeros(SHAPE, np.float32) for _ in REGIONS]
             sites = [
-                run.join(ArraySite, {"w": weights}, region=region)
+                run.join(OpenSite, {"w": weights}, region=region)
                 for weights, region in zip(models, REGIONS, strict=True)
             ]
             for site, weights in zip(sites, models, strict=True):
@@ -88,8 +88,8 @@ def test_a_run_closes_only_once_its_last_site_has_left_and_can_then_go_on(tmp_pa
 def test_a_site_that_only_follows_the_run_does_not_keep_it_from_closing(tmp_path):
     with LocalRun(tmp_path / "run", hub="", regions=["north"]) as run:
         weights = np.zeros(SHAPE[0] * SHAPE[1], np.float32)
-        run.join(ArraySite, {"w": weights.copy()}).step(0)
-        site = run.join(ArraySite, {"w": weights})
+        run.join(OpenSite, {"w": weights.copy()}).step(0)
+        site = run.join(OpenSite, {"w": weights})
         weights += noise(1).ravel()
         site.step(1)
         step_until(lambda: site.progress.tokens, lambda: site.step(0))
@@ -106,7 +106,7 @@ def test_a_new_rule_pays_out_what_a_users_momentum_holds(tmp_path, rule, has_mom
     slow = LocalRun.PLAIN.replace("rate = 1.0", "rate = 0.05").replace("tum = 0.0", "tum = 0.95")
     with LocalRun(tmp_path / "run", hub=slow, regions=["north"]) as run:
         weights = np.zeros(SHAPE, np.float32)
-        site = run.join(ArraySite, {"w": weights})
+        site = run.join(OpenSite, {"w": weights})
         weights += 1
         site.step(1)
         step_until(lambda: site.progress.tokens, lambda: site.step(1))
@@ -115,7 +115,7 @@ def test_a_new_rule_pays_out_what_a_users_momentum_holds(tmp_path, rule, has_mom
         file = run.folder / "cluster.toml"
         file.write_text(file.read_text().replace(slow, rule))
         run.start()
-        site = run.join(ArraySite, {"w": weights})
+        site = run.join(OpenSite, {"w": weights})
         step_until(lambda: site.version.number >= 30, lambda: site.step(1))
         site.leave(PATIENCE_S)
         assert exported(run).mean() == pytest.approx(1, rel=0.02)
@@ -126,7 +126,7 @@ def test_a_new_rule_pays_out_what_a_users_momentum_holds(tmp_path, rule, has_mom
 def test_a_change_of_the_rule_keeps_the_work_that_the_momentum_holds(tmp_path):
     with LocalRun(tmp_path / "run", hub="beat = 0.2", regions=["north"]) as run:
         weights = np.zeros(SHAPE[0] * SHAPE[1], np.float32)
-        site = run.join(ArraySite, {"w": weights})
+        site = run.join(OpenSite, {"w": weights})
 
         def step():
             weights[:] += 1
@@ -141,7 +141,7 @@ def test_a_change_of_the_rule_keeps_the_work_that_the_momentum_holds(tmp_path):
             file.read_text().replace("[hub]", "[hub]\nouter_rate = 1.0\nouter_momentum = 0.0")
         )
         run.start()
-        site = run.join(ArraySite, {"w": weights})
+        site = run.join(OpenSite, {"w": weights})
         step()
         expected = weights.mean()
         site.leave(PATIENCE_S)

@@ -8,6 +8,11 @@ namespace {
 
 using testing::HasSubstr;
 
+void ExpectRefused(const Status& status, const std::string& cure) {
+  ASSERT_FALSE(status.ok());
+  EXPECT_THAT(status.error().message, HasSubstr(cure));
+}
+
 class Leaving : public testing::Test {
  protected:
   void SetUp() override {
@@ -71,24 +76,30 @@ TEST_F(Leaving, FailsIfTheLedgerRefusesTheWork) {
   EXPECT_EQ(left.error().code, ErrorCode::kRefused);
 }
 
-TEST_F(Leaving, SendsNoLoadThatFollowedTheLastStepOrCameBeforeOne) {
+TEST_F(Leaving, SendsNoLoadThatFollowedTheLastStep) {
   site_.Step(1, 10, {.merge = true});
-  site_.values[0][0] = 7;
-  site_.site->BeforeUpdate();
-  site_.Step(1, 10, {.merge = true});
+  site_.Step(1, 10, {});
   site_.values[0][0] = 7;
   LeaveWell();
   EXPECT_EQ(delta_[0], 2);
 }
 
-TEST_F(Leaving, SendsNoLoadThatFollowedAnEmptyPlanInALoopThatMarksItsSteps) {
-  for (int step = 0; step < 2; ++step) {
-    site_.site->BeforeUpdate();
-    site_.Step(1, 10, {});
-    site_.values[0][0] = 7;
-  }
+TEST_F(Leaving, SendsNoChangeThatCameBetweenTwoSteps) {
+  site_.Step(1, 10, {});
+  site_.values[0][0] = 7;
+  site_.site->BeforeUpdate();
+  EXPECT_TRUE(site_.Holds(1));
+  ExpectRefused(site_.site->Step(10), "between before_update and step");
   LeaveWell();
-  EXPECT_EQ(delta_[0], 2);
+  EXPECT_EQ(delta_[0], 1);
+}
+
+TEST_F(Leaving, SendsNoStepThatWasNotBegun) {
+  site_.Step(1, 10, {});
+  site_.values[0][0] = 7;
+  ExpectRefused(site_.site->Step(10), "Call BeforeUpdate()");
+  LeaveWell();
+  EXPECT_EQ(delta_[0], 1);
 }
 
 TEST_F(Leaving, SendsOnlyTheLastTryOfAStepAndNoneThatWasBegunTwice) {
@@ -105,37 +116,20 @@ TEST_F(Leaving, SendsOnlyTheLastTryOfAStepAndNoneThatWasBegunTwice) {
   EXPECT_EQ(delta_[0], 1);
 }
 
-TEST_F(Leaving, ReadsAMirrorThatWasStaleAtTheLastStep) {
-  site_.site->BeforeUpdate();
-  site_.Step(0, 10, {});
-  site_.values[0][0] = 1;
-  LeaveWell();
-  EXPECT_EQ(delta_[0], 1);
-}
-
 TEST_F(Leaving, SendsNoLoadThatFollowsALastStepWhichChangedNothing) {
-  for (const float change : {1.0F, 0.0F}) {
-    site_.site->BeforeUpdate();
-    site_.Step(change, 10, {});
-  }
+  for (const float change : {1.0F, 0.0F}) site_.Step(change, 10, {});
   site_.values[0][0] = 7;
   LeaveWell();
   EXPECT_EQ(delta_[0], 1);
 }
 
-TEST_F(Leaving, AsksALoopThatMayHaveAMirrorWhatItsLastChangeWas) {
-  site_.site->BeforeUpdate();
-  std::ignore = site_.site->Plan();
-  site_.Step(1, 0, {.seal = true});
-  for (const float change : {1.0F, 0.0F}) {
-    site_.site->BeforeUpdate();
-    site_.Step(change, 10, {});
-  }
-  site_.values[0][0] = 3;
-  const Status asked = site_.site->Leave(1s);
-  ASSERT_FALSE(asked.ok());
-  ASSERT_THAT(asked.error().message, testing::HasSubstr("this site hasn't left"));
-  site_.Step(0, 0, {});
+TEST_F(Leaving, WaitsForAStaleMirrorToBeRefreshed) {
+  site_.site.reset();
+  site_.options.memory = TensorMemory::kMirror;
+  ASSERT_TRUE(site_.Join().ok());
+  site_.Step(0, 10, {});
+  ExpectRefused(site_.site->Leave(1s), "this site hasn't left");
+  site_.Step(3, 0, {});
   LeaveWell();
   EXPECT_EQ(delta_[0], 3);
 }
@@ -164,6 +158,25 @@ TEST_F(Leaving, HandsANewHubTheUpdateThatWasSealedForTheOldOne) {
   hub_.Begin(0);
   LeaveWell();
   EXPECT_EQ(delta_[0], 3);
+}
+
+TEST(Statements, AreAskedForAtTheFirstStepThatNeedsThem) {
+  for (const bool overlap : {false, true}) {
+    TestHub hub;
+    hub.Begin(0);
+    TestSite loop{hub, "site"};
+    loop.options.overlap = overlap;
+    loop.options.memory = TensorMemory::kUnstated;
+    const auto site = Site::Join(loop.options);
+    ASSERT_TRUE(site.ok());
+    EXPECT_TRUE((*site)->Step(0).ok());
+    ExpectRefused((*site)->Step(10), "Call BeforeUpdate()");
+    (*site)->BeforeUpdate();
+    ExpectRefused((*site)->Step(10), "ReportDecay({})");
+    ASSERT_TRUE((*site)->ReportDecay({}).ok());
+    ExpectRefused((*site)->Step(10, {}), ".memory = TensorMemory::kWeights");
+    EXPECT_TRUE((*site)->Step(10).ok());
+  }
 }
 
 TEST(BeginningAgain, IsRefusedWithOverlap) {

@@ -1,7 +1,6 @@
 // A site's ranks act as one, whenever a hub or one of them restarts.
 #include <cmath>
 
-#include "main/known_bug.h"
 #include "net/relay.h"
 #include "region/test_hub.h"
 
@@ -72,6 +71,11 @@ class Ranks : public testing::Test {
   Relay highs_way_{hub_.address()};
   TestSite low_{hub_, "big", 0, 0, 2};
   TestSite high_{hub_, "big", 0, 1, 2};
+};
+
+class RanksWithAMirror : public Ranks {
+ protected:
+  RanksWithAMirror() { high_.options.memory = TensorMemory::kMirror; }
 };
 
 TEST_F(Ranks, GoOnIfTheHubRestartsBetweenTheirPlans) {
@@ -184,35 +188,21 @@ TEST_F(Ranks, OneThatIsBusyAfterItsLastStepHandsInItsPartWhenAnotherLeaves) {
   EXPECT_EQ(delta[299'999], 1);
 }
 
-TEST_F(Ranks, OneWithAStaleMirrorHandsInNothingUntilItLeaves) {
-  low_.Step(1, 10, {});
-  high_.Step(0, 10, {});
-  std::future<Status> leaving = low_.StartLeave();
-  EXPECT_EQ(leaving.wait_for(3s), std::future_status::timeout);
-  for (auto& part : high_.values) std::ranges::fill(part, 1.0F);
-  std::future<Status> highs = high_.StartLeave();
-  const std::vector<float> delta = Apply();
-  ASSERT_TRUE(highs.get().ok() && leaving.get().ok());
-  EXPECT_EQ(delta[299'999], 1);
-}
-
-// A last step that changed nothing looks the same.
-TEST_F(Ranks, OneWhoseMirrorWasRefreshedAStepAgoHandsInNothingUntilItLeaves) {
+TEST_F(RanksWithAMirror, OneThatIsStaleHandsInNothingUntilItIsRefreshed) {
   for (TestSite* rank : {&low_, &high_}) rank->Step(1, 10, {});
   low_.Step(1, 10, {});
   high_.Step(0, 10, {});
   std::future<Status> leaving = low_.StartLeave();
   EXPECT_EQ(leaving.wait_for(3s), std::future_status::timeout);
-  for (auto& part : high_.values) std::ranges::fill(part, 2.0F);
+  high_.Step(1, 0, {});
   std::future<Status> highs = high_.StartLeave();
   const std::vector<float> delta = Apply();
   ASSERT_TRUE(highs.get().ok() && leaving.get().ok());
   EXPECT_EQ(delta[299'999], 2);
 }
 
-TEST_F(Ranks, ABusyOneThatBeginsItsStepsHandsInItsPartThoughItsLastStepChangedNothing) {
+TEST_F(Ranks, ABusyOneHandsInItsPartThoughItsLastStepChangedNothing) {
   for (const float change : {1.0F, 0.0F}) {
-    high_.site->BeforeUpdate();
     low_.Step(1, 10, {});
     high_.Step(change, 10, {});
   }
@@ -223,18 +213,7 @@ TEST_F(Ranks, ABusyOneThatBeginsItsStepsHandsInItsPartThoughItsLastStepChangedNo
   EXPECT_EQ(delta[299'999], 1);
 }
 
-TEST_F(Ranks, KnownBugABusyOneHandsInItsPartThoughItsLastStepChangedNothing) {
-  for (TestSite* rank : {&low_, &high_}) rank->Step(1, 10, {});
-  low_.Step(1, 10, {});
-  high_.Step(0, 10, {});
-  std::ignore = low_.site->Leave(5s);  // This hub confirms nothing by itself.
-  low_.site.reset();
-  std::ignore = high_.site->Leave(1s);
-  KnownBug([&] { EXPECT_TRUE(hub_->view().open_base) << "the steps are lost"; });
-}
-
 TEST_F(Ranks, OneWhosePieceSatOutTheLastStepUndoesALoadToo) {
-  high_.site->BeforeUpdate();
   high_.Step(0, 10, {});
   high_.values[0][0] = 7;
   high_.site->BeforeUpdate();

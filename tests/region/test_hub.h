@@ -287,6 +287,7 @@ class TestSite {
       options.tensors.push_back({spec, part.data(), first, part.size()});
     }
     options.events.interrupted = [this] { return cancelled_.load(); };
+    options.memory = TensorMemory::kWeights;
     options.events.on_update = [this](auto update, auto first, auto last, auto tokens) {
       const std::scoped_lock lock(mutex_);
       record_.updates[update] = {last - first + 1, tokens};
@@ -316,7 +317,7 @@ class TestSite {
     auto joined = joining_.get();
     if (!joined.ok()) return joined.error();
     site = *std::move(joined);
-    return {};
+    return site->ReportDecay({});
   }
   Status Join() {
     StartJoin();
@@ -329,6 +330,7 @@ class TestSite {
 
   void Step(float change = 0, std::uint64_t tokens = 10) { Step(change, tokens, site->Plan()); }
   void Step(float change, std::uint64_t tokens, const StepPlan& plan) {
+    site->BeforeUpdate();
     for (auto& part : values) {
       for (float& value : part) value += change;
     }

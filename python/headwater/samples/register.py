@@ -94,6 +94,10 @@ class Register:
         return self._named is not None
 
     @property
+    def names_any(self) -> bool:
+        return bool(self._named)
+
+    @property
     def holds_any(self) -> bool:
         """Whether the loop may be working on batches that no step holds yet."""
         return any(each.holds_any for each in self.holding.copy())

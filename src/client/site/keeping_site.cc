@@ -1,37 +1,61 @@
-#include "client/site/keeping_site.h"
-
+// A site that works on a copy of the loop's tensors, which it takes at each Step. So it can hand in
+// whole steps at any time, whatever the loop has done to its weights since.
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <bit>
 #include <mutex>
 
 #include "base/try.h"
-#include "client/site/edits.h"
 #include "client/site/kept_tensors.h"
 #include "client/site/lingering.h"
 #include "client/site/peers.h"
+#include "headwater/site.h"
 
 namespace headwater {
 namespace {
 
 constexpr int kWatchedSteps = 16;
 
+Error Unstated(std::string_view what, std::string_view cure) {
+  return {ErrorCode::kInvalid, fmt::format("the site can't tell {}. {}", what, cure)};
+}
+
+Error LoadedTooLate(const std::string& name) {
+  return {ErrorCode::kInvalid,
+          fmt::format("'{}' was loaded after joining, but this new run already has other weights "
+                      "as its version 0. Load the weights before joining, and start a new run",
+                      name)};
+}
+
+Error BegunTwice(const std::string& name) {
+  return {ErrorCode::kInvalid,
+          fmt::format("a step was begun twice, and '{}' had changed in between. Begin a step once, "
+                      "however many optimizers it has. To give a step up, as a line search does, "
+                      "call begin_again (in C++, BeginAgain) in place of the second call",
+                      name)};
+}
+
+Error ChangedBetweenSteps(const std::string& name) {
+  return {ErrorCode::kInvalid,
+          fmt::format("'{}' was changed between one step and the beginning of the next, and has "
+                      "been put back. Make an edit, such as a clip, between before_update and step "
+                      "(in C++, BeforeUpdate and Step). Load no weights: they come from the run",
+                      name)};
+}
+
 class KeepingSite final : public Site {
  public:
-  KeepingSite(const SiteOptions& options, Mirroring mirroring, KeptTensors kept,
-              std::unique_ptr<Site> site)
+  KeepingSite(const SiteOptions& options, KeptTensors kept, std::unique_ptr<Site> site)
       : log_(options.events.on_log),
         overlap_(options.overlap),
-        has_peers_(options.ranks > 1),
-        mirroring_(mirroring),
+        memory_(options.memory),
         kept_(std::move(kept)),
         site_(std::move(site)),
         run_is_new_(site_->version().number == 0 && site_->progress().rewinds == 0) {
     kept_.Push();
-    if (has_peers_) {
+    if (options.ranks > 1) {
       lingering_ = std::make_unique<Lingering>(
-          mutex_, [this] { return copy_ != Copy::kStale && !step_is_due_ && IsAwaited(*site_); },
+          mutex_, [this] { return !is_stale_ && !step_is_due_ && IsAwaited(*site_); },
           [this] { SealIfAwaited(*site_); });
     }
   }
@@ -45,18 +69,27 @@ class KeepingSite final : public Site {
     const std::scoped_lock lock(mutex_);
     const StepPlan plan = site_->Plan();
     step_is_due_ = step_is_due_ || plan.seal;
-    if (MayMirror() && is_begun_) was_unchanged_at_plan_ = !kept_.ChangedParameter();
     return plan;
   }
 
   Status Step(std::uint64_t tokens, const StepPlan& plan) override {
-    return CarryOut(tokens, plan, mirroring_);
+    if (memory_ == TensorMemory::kUnstated) {
+      return Unstated("whether its tensors are up to date at a Step with a plan",
+                      "Set `.memory = TensorMemory::kWeights` in SiteOptions, or kMirror if the "
+                      "loop refreshes them from a device only when a plan asks");
+    }
+    const bool is_asked = plan.merge || plan.seal || plan.refused_update != 0 || tokens == 0;
+    return CarryOut(tokens, plan, /*is_stale=*/memory_ == TensorMemory::kMirror && !is_asked);
   }
 
   Status ReportDecay(std::span<const float> shares, Rounding rounding) override {
     const std::scoped_lock lock(mutex_);
-    step_is_due_ = true;
-    return site_->ReportDecay(shares, rounding);
+    if (!shares.empty()) {
+      HW_TRY(site_->ReportDecay(shares, rounding));
+      step_is_due_ = true;
+    }
+    knows_decay_ = true;
+    return {};
   }
 
   Status ReportNoise(float share) override {
@@ -79,10 +112,19 @@ class KeepingSite final : public Site {
     site_->ReportBatch(hash);
   }
 
-  void BeforeUpdate() override { Begin(/*gives_up=*/false); }
+  void BeforeUpdate() override {
+    const std::scoped_lock lock(mutex_);
+    if (kept_.is_empty()) site_->BeforeUpdate();
+    Begin(/*gives_up=*/false);
+  }
 
   Status BeginAgain() override {
     if (overlap_) return site_->BeginAgain();
+    if (memory_ == TensorMemory::kMirror) {
+      return Error{ErrorCode::kInvalid,
+                   "a site can't undo a step on a device. Undo it in the loop"};
+    }
+    const std::scoped_lock lock(mutex_);
     Begin(/*gives_up=*/true);
     return failure_;
   }
@@ -92,12 +134,13 @@ class KeepingSite final : public Site {
   }
 
   Status Leave(std::chrono::milliseconds within) override {
-    if (!is_leaving_) {
-      HW_TRY(CheckLastChange());
-      is_leaving_ = true;
-      lingering_.reset();
-      if (copy_ != Copy::kCurrent) Pull();
+    if (is_stale_) {
+      return Error{ErrorCode::kInvalid,
+                   "the mirror may lack the last steps, so this site hasn't left. Refresh the "
+                   "mirror, call Step(0, {}), and leave again"};
     }
+    is_leaving_ = true;
+    lingering_.reset();
     return site_->Leave(within);
   }
 
@@ -109,61 +152,38 @@ class KeepingSite final : public Site {
   [[nodiscard]] double busy_share() const override { return site_->busy_share(); }
 
  private:
-  // Whether the copy holds the last step. A mirror that the loop didn't refresh for that step is as
-  // the step before left it, so one that has changed will do for a rank that can't be asked.
-  enum class Copy { kStale, kChanged, kCurrent };
-
   Status PlanAndStep(std::uint64_t tokens) override {
-    return CarryOut(tokens, Plan(), Mirroring::kNever);
+    return CarryOut(tokens, Plan(), /*is_stale=*/false);
   }
 
-  Status CarryOut(std::uint64_t tokens, const StepPlan& plan, Mirroring mirroring) {
+  Status CarryOut(std::uint64_t tokens, const StepPlan& plan, bool is_stale) {
     const std::scoped_lock lock(mutex_);
-    HW_TRY(failure_);
     if (is_leaving_) return site_->Step(tokens, plan);
-    const bool writes = plan.merge || plan.refused_update != 0;
-    const bool reads = has_peers_ || marks_steps_;
-    if (MayMirror()) NoteWhenItChanged(/*is_asked=*/writes || plan.seal);
-    const bool is_in_place = mirroring == Mirroring::kNever || (changes_unasked_ && !refreshes_);
-    if (writes || plan.seal || is_in_place || !kept_.has_parameters()) {
-      copy_ = Copy::kCurrent;
-    } else if (reads && kept_.ChangedParameter()) {
-      copy_ = marks_steps_ ? Copy::kCurrent : Copy::kChanged;
-    } else if (!reads || tokens > 0) {
-      copy_ = Copy::kStale;
-    }
-    if (copy_ == Copy::kCurrent && tokens > 0) WatchFirstSteps();
-    if (copy_ != Copy::kStale) Pull();
-    has_stepped_ = true;
+    HW_TRY(failure_);
+    if (tokens > 0) HW_TRY(CheckStatements());
+    has_trained_ = has_trained_ || is_begun_;
+    if (!is_begun_) Begin(/*gives_up=*/false);
+    HW_TRY(failure_);
+    if (!is_stale && tokens > 0) WatchFirstSteps();
+    if (!is_stale) Pull();
+    is_stale_ = is_stale;
     step_is_due_ = is_begun_ = false;
     HW_TRY(site_->Step(tokens, plan));
-    if (writes) AsLibrary(*site_, [this] { kept_.Push(); });
+    if (plan.merge || plan.refused_update != 0) AsLibrary(*site_, [this] { kept_.Push(); });
     return {};
   }
 
-  [[nodiscard]] bool MayMirror() const {
-    return mirroring_ == Mirroring::kPossible && marks_steps_;
-  }
-
-  // A mirror that may be stale changes only once a plan has asked for the weights.
-  void NoteWhenItChanged(bool is_asked) {
-    const std::optional<bool> was_unchanged = std::exchange(was_unchanged_at_plan_, std::nullopt);
-    if (!kept_.ChangedParameter()) return;
-    (is_asked && was_unchanged.value_or(true) ? refreshes_ : changes_unasked_) = true;
-  }
-
-  // In a loop that has changed its tensors both ways, a load looks just like a last refresh.
-  Status CheckLastChange() {
-    const std::scoped_lock lock(mutex_);
-    if (copy_ != Copy::kStale || !changes_unasked_) return {};
-    const std::optional<std::string> name = kept_.ChangedParameter();
-    if (!name) return {};
-    return Error{
-        ErrorCode::kInvalid,
-        fmt::format("'{}' has changed since a last step that changed nothing, so this "
-                    "site hasn't left. If that was a load, call BeforeUpdate, which undoes "
-                    "it. If it refreshed a mirror, call Step(0, {{}}). Then leave again",
-                    *name)};
+  [[nodiscard]] Status CheckStatements() const {
+    if (!is_begun_) {
+      return Unstated("this step's work from a load, since the step wasn't begun",
+                      "Call BeforeUpdate() before each step writes to the weights");
+    }
+    if (!knows_decay_) {
+      return Unstated("weight decay from work, and hubs would make it act several times",
+                      "Call ReportDecay(shares) before each Step, or ReportDecay({}) once if the "
+                      "optimizer has no decoupled weight decay");
+    }
+    return {};
   }
 
   // Steps at a rate of zero look the same, so this is no error.
@@ -186,85 +206,58 @@ class KeepingSite final : public Site {
   // A second optimizer and a line search's second try make the same writes, so the loop must say
   // whether it gives up what the step has done.
   void Begin(bool gives_up) {
-    const std::scoped_lock lock(mutex_);
-    if (overlap_ || is_leaving_ || !failure_.ok()) return;
-    const bool is_first = !std::exchange(marks_steps_, true);
     const bool is_again = std::exchange(is_begun_, true);
-    // Until now the loop may have had a mirror, which Step didn't read.
-    if (is_first && !has_peers_ && copy_ == Copy::kStale) return Pull();
+    if (overlap_ || memory_ == TensorMemory::kMirror || is_leaving_ || !failure_.ok()) return;
     const std::optional<std::string> name = kept_.ChangedParameter();
-    // A checkpoint has old buffers too. But an edit before every step is no load, and a forward
-    // pass may have written to them since.
-    const bool is_load = !is_again && !std::exchange(was_edited_, name.has_value());
     if (!name) return;
-    if (is_load && copy_ != Copy::kStale) {
-      kept_.Push();
-    } else {
-      kept_.PushParameters();
-    }
-    if (!is_again || !gives_up) ReportUndone(*name, is_again);
-  }
-
-  void ReportUndone(const std::string& name, bool is_again) {
     if (is_again) {
-      failure_ = Error{ErrorCode::kInvalid,
-                       fmt::format("a step was begun twice, and '{}' had changed in between. Begin "
-                                   "a step once, however many optimizers it has. To give a step "
-                                   "up, as a line search does, call begin_again (in C++, "
-                                   "BeginAgain) in place of the second call",
-                                   name)};
-    } else if (!has_stepped_ && run_is_new_) {
-      failure_ = LoadedIntoNewRun(name);
-    } else if (std::has_single_bit(++undone_) && log_) {
-      log_(true,
-           fmt::format("'{}' was changed between one step and the beginning of the next. A "
-                       "load is not work, so this site goes on from its own weights. Make any "
-                       "edit that is a part of training within the step",
-                       name));
+      kept_.PushParameters();
+      if (!gives_up) failure_ = BegunTwice(*name);
+      return;
+    }
+    kept_.Push();  // A checkpoint has old buffers too.
+    if (has_trained_) {
+      failure_ = ChangedBetweenSteps(*name);
+    } else if (run_is_new_) {
+      failure_ = LoadedTooLate(*name);
+    } else if (log_) {
+      log_(true, fmt::format("'{}' was changed before the first step. A load is not work, so this "
+                             "site goes on from the run's weights",
+                             *name));
     }
   }
 
   const std::function<void(bool, const std::string&)> log_;
   const bool overlap_;
-  const bool has_peers_;
-  const Mirroring mirroring_;
+  const TensorMemory memory_;
   const pid_t process_ = ::getpid();
   KeptTensors kept_;
   const std::unique_ptr<Site> site_;
 
   std::mutex mutex_;  // Keeps Lingering out of the loop's calls.
-  Copy copy_ = Copy::kCurrent;
   const bool run_is_new_;
-  bool has_stepped_ = false;
+  bool is_stale_ = false;  // The copy lacks the last step, which only a device has.
+  bool knows_decay_ = false;
+  bool has_trained_ = false;
   bool is_begun_ = false;     // From BeforeUpdate to Step.
-  bool marks_steps_ = false;  // By BeforeUpdate.
   bool step_is_due_ = false;  // The peers may have sealed a step that this rank is about to end.
   bool is_leaving_ = false;
-  bool was_edited_ = false;                    // Before the step that was last begun.
-  std::optional<bool> was_unchanged_at_plan_;  // If one was asked for since BeforeUpdate.
-  bool refreshes_ = false;        // Some step changed the parameters only when its plan asked.
-  bool changes_unasked_ = false;  // Some step changed them before that, or with an empty plan.
   int steps_to_watch_ = kWatchedSteps;
-  std::uint64_t undone_ = 0;
   Status failure_;
   std::unique_ptr<Lingering> lingering_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Site>> JoinWithCopy(SiteOptions options, Mirroring mirroring) {
-  Result<KeptTensors> kept = KeptTensors::Of(options.tensors);
+Result<std::unique_ptr<Site>> Site::Join(SiteOptions options) {
+  // Such a loop has promised to announce each write, and no other rank waits for its work.
+  const bool needs_no_copy = options.overlap && options.ranks == 1;
+  Result<KeptTensors> kept = needs_no_copy ? KeptTensors() : KeptTensors::Of(options.tensors);
   HW_TRY(kept);
   Result<std::unique_ptr<Site>> site = JoinInPlace(options);
   HW_TRY(site);
   return std::unique_ptr<Site>(
-      std::make_unique<KeepingSite>(options, mirroring, *std::move(kept), *std::move(site)));
-}
-
-Result<std::unique_ptr<Site>> Site::Join(SiteOptions options) {
-  // Such a loop has promised to announce each write, and no other rank waits for its work.
-  if (options.overlap && options.ranks == 1) return JoinInPlace(std::move(options));
-  return JoinWithCopy(std::move(options), Mirroring::kPossible);
+      std::make_unique<KeepingSite>(options, *std::move(kept), *std::move(site)));
 }
 
 }  // namespace headwater

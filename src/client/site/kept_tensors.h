@@ -22,6 +22,7 @@ class KeptTensors {
   void Pull();
   void Push();
 
+  [[nodiscard]] bool is_empty() const { return copies_.empty(); }
   [[nodiscard]] bool has_parameters() const;
   // The name of one that the loop has written to since the last Pull or Push.
   [[nodiscard]] std::optional<std::string> ChangedParameter() const;

@@ -38,12 +38,13 @@ def train(site, arrays, options, asked):
         cell, poisoned = options.first_cell + step - 1, signal.SIGUSR1 in asked
         asked -= {signal.SIGUSR2, signal.SIGUSR1} if poisoned else {signal.SIGUSR2}
         record("mark", step=step, cell=cell, poisoned=poisoned, seen=seen)
-        for index, array in enumerate(arrays):
+        site.before_update()
+        for index, array in enumerate(arrays.values()):
             if index % 2:
                 array[np.abs(array) < 2] = 0  # Poison stays.
             spoil = poisoned and index == cell // len(POISONS) % len(arrays)
             array[-1 - cell if index % 2 else cell] += POISONS[cell % len(POISONS)] if spoil else 1
-        site.step(options.tokens)
+        site.step(options.tokens, arrays=arrays, decay=0)
         if signal.SIGTERM in asked:
             return
 
@@ -60,7 +61,7 @@ def main(options):
     for number in (signal.SIGUSR1, signal.SIGUSR2, signal.SIGTERM):
         signal.signal(number, lambda number, _: asked.add(number))
     try:
-        train(site, list(arrays.values()), options, asked)
+        train(site, arrays, options, asked)
     except headwater.HeadwaterError as error:
         record("failed", error=str(error))
         site.close()

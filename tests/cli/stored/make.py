@@ -22,9 +22,10 @@ sys.path[:0] = [str(HERE.parent), str(HERE.parents[1] / "python"), str(HERE.pare
 
 import numpy as np  # noqa: E402
 from command import call, eventually  # noqa: E402
-from headwater import ArraySite, Data, Reader  # noqa: E402
+from headwater import Data, Reader  # noqa: E402
 from hubs import SharingHubs  # noqa: E402
 from local_run import REGIONS, LocalRun, headwater_command, step_until  # noqa: E402
+from open_site import OpenSite  # noqa: E402
 from readers import reader_of  # noqa: E402
 from test_stored_runs import takes_over  # noqa: E402
 
@@ -46,7 +47,7 @@ def train(run, versions, commands=(), leap=1):
     """
     models = [new_model() for _ in REGIONS]
     sites = [
-        run.join(ArraySite, model, region=region, buffers=["statistic"])
+        run.join(OpenSite, model, region=region, buffers=["statistic"])
         for model, region in zip(models, REGIONS, strict=True)
     ]
     loaders = [iter(site.batches(Data("rows", 1_000_000), 4)) for site in sites]
@@ -91,7 +92,7 @@ def have_a_quarantine_refuse_a_delta(run):
 def leave_samples_in_every_state(run):
     """A file that is empty, and so fails, one that stays open, and a batch that a `break` drops."""
     for _ in range(2):  # The second site tries the failed file again.
-        site = run.join(ArraySite, model := new_model(), buffers=["statistic"])
+        site = run.join(OpenSite, model := new_model(), buffers=["statistic"])
         short = site.stream(Data("short files", 3), lambda file: range(8 * file), 4)
         long = site.stream(Data("long files", 3), lambda _: range(1000), 4)
         batches = site.batches(Data.of(np.linspace(0, 1, 400).reshape(100, 4)), 4)

@@ -20,7 +20,8 @@ sys.path[:0] = [str(HERE.parents[1] / "python"), str(HERE.parents[2] / "python")
 import numpy as np  # noqa: E402
 from backups import ShapedRun, back_up, digest_of_export  # noqa: E402
 from command import objects, output  # noqa: E402
-from headwater import ArraySite, Data  # noqa: E402
+from headwater import Data  # noqa: E402
+from open_site import OpenSite  # noqa: E402
 from safetensors.numpy import save_file  # noqa: E402
 
 
@@ -35,7 +36,7 @@ def main(name):
             ShapedRun(Path(folder) / "run", "beat = 0.1", *options, stripes=2)
         )
         (run.folder / "model-files").rmdir()  # The backup then says that it lacks them.
-        site = run.join(ArraySite, model, buffers=["statistic"], name="oslo")
+        site = run.join(OpenSite, model, buffers=["statistic"], name="oslo")
         for batch in itertools.islice(site.batches(Data("rows", 5000), 4), 1000):
             model["dense"] += 1e-2 * random.standard_normal((32, 64), np.float32)
             model["statistic"][:] = random.random(3)

@@ -9,6 +9,7 @@ import pytest
 import torch
 from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun, step_until
+from open_site import OpenSite
 from safetensors.torch import load_file
 from torch import nn
 
@@ -83,7 +84,7 @@ class Stepper:
             )
         else:
             self.weights = np.ones(4096, np.float32)
-            self.site = run.join(headwater.ArraySite, {"w": self.weights}, region=region)
+            self.site = run.join(OpenSite, {"w": self.weights}, region=region)
 
     def step(self):
         gradient = self.rate * (torch.ones(4096) if self.agree else torch.randn(4096))
