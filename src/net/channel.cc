@@ -265,7 +265,8 @@ Status CheckAddress(const std::string& address) {
 
 asio::awaitable<Result<std::shared_ptr<Channel>>> Channel::Dial(TlsContext tls, std::string address,
                                                                 Duration timeout) {
-  return DialFor(kSiteProtocol, std::move(tls), std::move(address), timeout, nullptr);
+  return DialFor(kSiteProtocol, std::move(tls), std::move(address), timeout, nullptr,
+                 Packets::kProbed);
 }
 
 asio::awaitable<Result<std::shared_ptr<Channel>>> Channel::DialAsHub(
@@ -295,8 +296,18 @@ asio::awaitable<Result<std::shared_ptr<Channel>>> DialFor(std::string_view proto
     if (!passed) co_return failure({ErrorCode::kCancelled, "its turn did not come"});
   }
   channel->LimitHandshake(deadline - Clock::now());
-  const Status status = co_await channel->Call(protocol);
+  const Status status = co_await channel->Call(protocol, packets);
   if (status.ok()) co_return std::shared_ptr<Channel>(channel);
+  if (channel->lost_probe()) {
+    static std::once_flag warned;
+    std::call_once(warned, [&] {
+      spdlog::warn(
+          "large packets don't reach {} and return, so it is dialled with small ones; check the "
+          "path's MTU",
+          address);
+    });
+    co_return co_await DialFor(protocol, tls, address, timeout, gate, Packets::kSmall);
+  }
   Names::System().Rotate(to->host);
   co_return failure(status.error());
 }

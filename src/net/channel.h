@@ -38,7 +38,9 @@ enum class Turn { kNow, kLater, kNever };
 using Gate = std::function<Turn()>;
 
 // Small packets pass any path that can carry IPv6, also one that drops larger ones without a word.
-enum class Packets { kLargest, kSmall };
+// A probed dial takes the largest if one passes each way, and else dials again with small ones.
+enum class Packets { kProbed, kLargest, kSmall };
+inline constexpr int kSmallSegmentBytes = 1200;
 
 // Use a Channel only on its executor, with at most one Read and one Write under way. After any
 // failure it is closed, and every later call fails. It fails at its next frame, either way, once
@@ -54,7 +56,7 @@ class Channel {
   // If `gate` is given, it is asked once TCP has connected, and kNever fails with kCancelled.
   static asio::awaitable<Result<std::shared_ptr<Channel>>> DialAsHub(
       TlsContext tls, std::string address, Duration timeout, const Gate* gate = nullptr,
-      Packets packets = Packets::kLargest);
+      Packets packets = Packets::kProbed);
 
   virtual ~Channel() = default;
 

@@ -15,7 +15,6 @@ using Tcp = asio::ip::tcp;
 
 // As RFC 8305 recommends.
 constexpr Duration kHeadStart = std::chrono::milliseconds(250);
-constexpr int kSmallSegmentBytes = 1200;
 
 // The attempts to reach one host. Their handlers keep it alive.
 struct Race : std::enable_shared_from_this<Race> {

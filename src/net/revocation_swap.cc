@@ -50,7 +50,8 @@ asio::awaitable<Status> Give(Channel& channel, const std::string& list) {
 }  // namespace
 
 asio::awaitable<Status> SwapRevocations(TlsContext tls, std::string address, Duration timeout) {
-  const auto channel = co_await DialFor(kRevocationsProtocol, tls, address, timeout, nullptr);
+  const auto channel =
+      co_await DialFor(kRevocationsProtocol, tls, address, timeout, nullptr, Packets::kSmall);
   if (!channel.ok()) co_return channel.error();
   const asio::steady_timer deadline = Limit(*channel);
   UInt64Value digest = DigestHeader(tls.revocations());

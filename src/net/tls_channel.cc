@@ -291,8 +291,11 @@ void TlsChannel::EncryptDueNews() {
 void TlsChannel::OfferDueNews() {
   if (writing_) return;
   EncryptDueNews();
+  SendWithoutWaiting();
+}
+
+void TlsChannel::SendWithoutWaiting() {
   if (ciphertext_.empty() || failure_) return;
-  // The rest goes with the next frame, either way.
   const ssize_t taken =
       ::send(socket_.native_handle(), ciphertext_.data(), ciphertext_.size(), MSG_NOSIGNAL);
   if (taken > 0) ciphertext_.erase(ciphertext_.begin(), ciphertext_.begin() + taken);
@@ -309,11 +312,14 @@ void TlsChannel::Encrypt(ByteView plain) {
   }
 }
 
-asio::awaitable<Status> TlsChannel::Flush() {
+asio::awaitable<Status> TlsChannel::Flush(Packets packets) {
+  // The kernel adds nothing to a packet that ends a record.
+  const std::size_t most = packets == Packets::kSmall ? kSmallSegmentBytes : SIZE_MAX;
+  const int flags = MSG_NOSIGNAL | (packets == Packets::kSmall ? MSG_EOR : 0);
   std::size_t sent = 0;
   while (!failure_ && sent < ciphertext_.size()) {
     const ssize_t taken = ::send(socket_.native_handle(), ciphertext_.data() + sent,
-                                 ciphertext_.size() - sent, MSG_NOSIGNAL);
+                                 std::min(ciphertext_.size() - sent, most), flags);
     if (taken >= 0) {
       sent += static_cast<std::size_t>(taken);
     } else if (errno == EAGAIN) {

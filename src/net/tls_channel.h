@@ -36,7 +36,7 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   // Closes the channel at the deadline, unless Handshake has succeeded by then.
   void LimitHandshake(Duration timeout);
   // The handshake's two sides. The socket must be connected.
-  asio::awaitable<Status> Call(std::string_view protocol);
+  asio::awaitable<Status> Call(std::string_view protocol, Packets packets = Packets::kLargest);
   asio::awaitable<Status> Answer(SiteQuotas quotas, std::string machine = "");
 
   asio::awaitable<Status> Read(google::protobuf::MessageLite& header, Bytes& body) override;
@@ -51,6 +51,8 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   Error Fail(Error cause);
 
   [[nodiscard]] bool closed() const { return failure_.has_value(); }
+  // Whether Call failed only since the path seems to drop large packets.
+  [[nodiscard]] bool lost_probe() const { return lost_probe_; }
   // Whether the peer has sent anything.
   [[nodiscard]] bool spoke() const { return spoke_; }
   [[nodiscard]] std::string_view protocol() const;
@@ -77,6 +79,10 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   [[nodiscard]] Status JudgePeer() const;
   Status Admit(const SiteQuotas& quotas);
   asio::awaitable<Status> HearVerdict(std::string& branch);
+  void SendProbe(Packets packets);
+  asio::awaitable<Status> AnswerProbe();
+  asio::awaitable<Status> HearProbe();
+  void LimitProbe();
   void Establish();
   // Closes the channel if the peer's credential no longer holds.
   void CheckPeer();
@@ -97,7 +103,10 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   // After an OpenSSL call returned `result`: success if it only lacks input, else its failure.
   Status Diagnose(int result);
   void Encrypt(ByteView plain);
-  asio::awaitable<Status> Flush();
+  // With kSmall, no packet is larger than kSmallSegmentBytes.
+  asio::awaitable<Status> Flush(Packets packets = Packets::kLargest);
+  // What the socket doesn't take stays for the next Flush.
+  void SendWithoutWaiting();
   // Closes the channel if the wait fails.
   asio::awaitable<void> Wait(asio::socket_base::wait_type what);
 
@@ -127,6 +136,8 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   std::uint64_t records_on_key_ = 0;
   std::atomic<bool> spoke_ = false;
   std::optional<Error> failure_;
+  std::size_t probe_bytes_ = 0;
+  bool lost_probe_ = false;
   bool established_ = false;
   bool writing_ = false;
   bool more_follows_ = false;

@@ -59,13 +59,14 @@ void TlsChannel::LimitHandshake(Duration timeout) {
   });
 }
 
-asio::awaitable<Status> TlsChannel::Call(std::string_view protocol) {
+asio::awaitable<Status> TlsChannel::Call(std::string_view protocol, Packets packets) {
   offered_ = protocol;
   const std::string offer = std::string(1, static_cast<char>(protocol.size())).append(protocol);
   HW_CHECK(SSL_set_alpn_protos(ssl_.get(), Unsigned(offer), offer.size()) == 0);
   SSL_set_connect_state(ssl_.get());
   Status status = co_await Negotiate();
   std::string branch;
+  if (status.ok()) SendProbe(packets);
   if (status.ok()) status = co_await HearVerdict(branch);
   // The run's own hub may yet answer at another address.
   if ((status.ok() || !branch.empty()) && protocol != kHubProtocol &&
@@ -86,6 +87,8 @@ asio::awaitable<Status> TlsChannel::Call(std::string_view protocol) {
   // The hub's operator can cure this, so its sites must not give up.
   status = JudgePeer();
   if (!status.ok()) co_return Fail({ErrorCode::kUnavailable, status.error().message});
+  status = co_await HearProbe();
+  if (!status.ok()) co_return status;
   Establish();
   co_return Status();
 }
@@ -103,8 +106,9 @@ asio::awaitable<Status> TlsChannel::Answer(SiteQuotas quotas, std::string machin
     Encrypt(WithText(kOfBranch, AsBytes(branch)));
   }
   Encrypt(VerdictOf(status, machine));
-  const Status flushed = co_await Flush();
+  Status flushed = co_await Flush(Packets::kSmall);
   if (!status.ok()) co_return Fail({ErrorCode::kRefused, status.error().message});
+  if (flushed.ok()) flushed = co_await AnswerProbe();
   if (flushed.ok()) Establish();
   co_return flushed;
 }
@@ -121,7 +125,8 @@ asio::awaitable<Status> TlsChannel::Negotiate() {
     ERR_clear_error();
     const int result = SSL_do_handshake(ssl_.get());
     const Status progress = result == 1 ? Status() : Diagnose(result);
-    const Status flushed = co_await Flush();  // After a refusal, this sends the alert.
+    // After a refusal, this sends the alert.
+    const Status flushed = co_await Flush(Packets::kSmall);
     if (!progress.ok()) co_return progress;
     if (!flushed.ok()) co_return flushed;
     if (result == 1) co_return IdentifyPeer();

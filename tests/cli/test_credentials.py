@@ -228,7 +228,10 @@ def greet_as(stack, port, credential):
     context.load_verify_locations(credential)
     context.load_cert_chain(credential)
     context.set_alpn_protocols(["headwater/7"])
-    return stack.enter_context(context.wrap_socket(dial(stack, port)))
+    channel = stack.enter_context(context.wrap_socket(dial(stack, port)))
+    with contextlib.suppress(OSError):  # The hub may have refused it already.
+        channel.sendall(bytes(2))  # A probe of no bytes.
+    return channel
 
 
 def dial_as(stack, port, credential):

@@ -60,7 +60,8 @@ void Send(const TlsContext& tls, asio::ip::tcp::socket& socket, const std::strin
   OfferProtocol(*ssl);
   SSL_set_fd(ssl.get(), socket.native_handle());
   char accepted = 0;
-  EXPECT_TRUE(SSL_connect(ssl.get()) == 1 && SSL_read(ssl.get(), &accepted, 1) == 1);
+  EXPECT_TRUE(SSL_connect(ssl.get()) == 1 && SSL_read(ssl.get(), &accepted, 1) == 1 &&
+              SkipProbe(*ssl));
   EXPECT_EQ(SSL_write(ssl.get(), stream.data(), static_cast<int>(stream.size())), stream.size());
   socket.close();
 }

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
-#include <linux/filter.h>
 
 #include <condition_variable>
 #include <filesystem>
@@ -15,8 +14,8 @@
 #include "mesh/item.h"
 #include "mesh/standing.h"
 #include "net/channel.h"
-#include "net/connect.h"
 #include "net/credentials.h"
+#include "net/lossy.h"
 
 namespace headwater {
 namespace {
@@ -174,28 +173,6 @@ TEST_F(MeshTest, RelaysAroundACutPair) {
   meshes_[0]->Send(2, Parcel{"far", body});
   ASSERT_TRUE(Arrives({0, 2, "far"}));
   EXPECT_TRUE(*BodyOf({0, 2, "far"}) == *body);
-}
-
-constexpr sock_filter kPacketLength = BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0);
-constexpr sock_filter kRandomWord =
-    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_RANDOM));
-
-// The sockets that this process accepts at `address` from now on lose the packets for which
-// `measure` loads more than `most`.
-void DropPackets(const std::string& address, sock_filter measure, std::uint32_t most) {
-  std::array<sock_filter, 4> code{{measure, BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, most, 0, 1),
-                                   BPF_STMT(BPF_RET | BPF_K, 0), BPF_STMT(BPF_RET | BPF_K, ~0U)}};
-  const sock_fprog filter{code.size(), code.data()};
-  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
-    const int socket = std::stoi(entry.path().filename());
-    asio::ip::tcp::endpoint own;
-    auto size = static_cast<socklen_t>(own.capacity());
-    const bool connected = ::getpeername(socket, own.data(), &size) == 0;
-    if (!connected && ::getsockname(socket, own.data(), &size) == 0 &&
-        own.port() == HostPort::Parse(address)->port) {
-      ASSERT_EQ(::setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
-    }
-  }
 }
 
 TEST_F(MeshTest, APathThatDropsLongPacketsGetsShortOnes) {

@@ -12,6 +12,7 @@
 
 #include "net/await.h"
 #include "net/credentials.h"
+#include "net/lossy.h"
 #include "net/tls_channel.h"
 
 namespace headwater {
@@ -74,7 +75,7 @@ class ChannelTest : public ::testing::Test {
       SSL_set_fd(ssl(), socket_.native_handle());
     }
     SSL* ssl() { return ssl_.get(); }
-    bool Accepted() { return SSL_connect(ssl()) == 1 && ReadByte(); }
+    bool Accepted() { return SSL_connect(ssl()) == 1 && ReadByte() && SkipProbe(*ssl()); }
     bool ReadByte() {
       char byte = 0;
       return SSL_read(ssl(), &byte, 1) == 1;
@@ -103,6 +104,38 @@ TEST_F(ChannelTest, CarriesFramesOfEverySize) {
       ExpectEcho(*channel, header, body);
     }
   }
+}
+
+int SegmentBytesOf(Channel& channel) {
+  int bytes = 0;
+  socklen_t size = sizeof bytes;
+  ::getsockopt(channel.socket().native_handle(), IPPROTO_TCP, TCP_MAXSEG, &bytes, &size);
+  return bytes;
+}
+
+TEST_F(ChannelTest, ASoundPathKeepsItsLargePackets) {
+  EXPECT_GT(SegmentBytesOf(**Dial(site_)), kSmallSegmentBytes);
+}
+
+// No path that carries IPv6 takes less. A handshake's flight alone is larger.
+constexpr std::uint32_t kNarrowestPath = 1280 - 40;
+
+TEST_F(ChannelTest, APathThatDropsLargePacketsOnTheWayThereGetsSmallOnes) {
+  DropPackets(address_, kPacketLength, kNarrowestPath);
+  const auto channel = *Dial(site_);
+  ASSERT_LE(SegmentBytesOf(*channel), kSmallSegmentBytes);
+  ExpectEcho(*channel, 5, 2000);
+}
+
+TEST_F(ChannelTest, APathThatDropsLargePacketsOnTheWayBackGetsSmallOnes) {
+  const Gate narrow = [this] {
+    DropPackets(address_, kPacketLength, kNarrowestPath, LossAt::kDialers);
+    return Turn::kNow;
+  };
+  const auto hub = authority_.Issue(Role::kHub, "oslo");
+  const auto channel = *AwaitOn(io_, Channel::DialAsHub(hub, address_, 30s, &narrow));
+  ASSERT_LE(SegmentBytesOf(*channel), kSmallSegmentBytes);
+  ExpectEcho(*channel, 5, 2000);
 }
 
 TEST_F(ChannelTest, FramesThatShareAWriteComeWholeAndInOrder) {

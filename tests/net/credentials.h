@@ -14,6 +14,12 @@ inline void OfferProtocol(SSL& ssl, std::string_view protocol = kSiteProtocol) {
   SSL_set_alpn_protos(&ssl, Unsigned(offer), offer.size());
 }
 
+// Ends a raw dialer's handshake, by a probe of no bytes.
+inline bool SkipProbe(SSL& ssl) {
+  const std::uint16_t bytes = 0;
+  return SSL_write(&ssl, &bytes, sizeof bytes) > 0;
+}
+
 class TestAuthority {
  public:
   explicit TestAuthority(std::string run = "run")
