@@ -12,7 +12,7 @@ SANITIZERS ?= address,undefined thread
 FUZZ_S ?= 30
 CXX_FILES ?= $(shell find bench examples include lab python src tests -name '*.cc' -o -name '*.h')
 
-PROGRAMS := headwater headwater-eval headwater-observer headwater-site headwater-wan
+PROGRAMS := headwater headwater-disk headwater-eval headwater-observer headwater-site headwater-wan
 FUZZERS := $(basename $(notdir $(wildcard tests/fuzz/*_fuzzer.cc)))
 PYTHON := .venv/bin/python
 TORCH_PYTHON := .venv/torch/bin/python

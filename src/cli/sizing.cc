@@ -125,15 +125,19 @@ double CoresFor(const ClusterConfig& config, const Job& job, const Sizing& sizin
              ((kRoundNs + job.sites * site_ns) / sizing.round_s + version_ns / sizing.period_s);
 }
 
+double StepsPerCheckpoint(const ClusterConfig& config, double bits) {
+  const auto worth =
+      StepsWorthACheckpoint(kSampleValues, std::llround(BytesPerValue(bits) * kSampleValues));
+  return static_cast<double>(std::min(config.checkpoint_every, worth));
+}
+
 // Two checkpoints stay, with the steps since the older one, while a third is written. Hubs that
 // catch up may lease three older ones, and steps of the size of one. The kept versions come on top,
 // and so would pins. Steps leave room for one more, and payloads a 32nd of the disk for the
 // journal.
 double DiskBytesPerValue(const ClusterConfig& config, double bits) {
-  const double step = BytesPerValue(bits);
-  const auto worth = StepsWorthACheckpoint(kSampleValues, std::llround(step * kSampleValues));
   const double payloads = (8 + config.history) * kCheckpointBytes +
-                          2 * step * static_cast<double>(std::min(config.checkpoint_every, worth));
+                          2 * BytesPerValue(bits) * StepsPerCheckpoint(config, bits);
   return payloads * 32 / 31;
 }
 
@@ -243,6 +247,10 @@ Result<Sizing> SizeJob(const ClusterConfig& config, const Job& job) {
   SetPeriod(config, job, links, sizing);
   sizing.wan_bytes = sizing.step_bytes * links.busiest_bytes() / kPayloadShare;
   sizing.disk_bytes = values * DiskBytesPerValue(config, sizing.bits);
+  sizing.step_bytes_per_s = sizing.step_bytes / config.stripes / sizing.period_s;
+  sizing.disk_bytes_per_s = sizing.step_bytes_per_s + values * kCheckpointBytes /
+                                                          StepsPerCheckpoint(config, sizing.bits) /
+                                                          sizing.period_s;
   sizing.lan_mbit_s = round_mbit(config.lan_bits) / sizing.round_s;
   sizing.cores = CoresFor(config, job, sizing);
   sizing.memory_bytes = MemoryBytes(config, job, links.hubs(), layout->shards(), sizing);

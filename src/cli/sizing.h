@@ -39,6 +39,9 @@ struct Sizing {
   // Of each machine, with the cluster file's stripes.
   double memory_bytes = 0;
   double disk_bytes = 0;
+  // Written for one stripe. On a slower disk checkpoints get rarer, but steps can't wait.
+  double disk_bytes_per_s = 0;
+  double step_bytes_per_s = 0;
   double lan_mbit_s = 0;  // From its sites.
   double cores = 0;
   // What the machines have too little of, if anything. A fold may use all cores.

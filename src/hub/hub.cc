@@ -78,7 +78,7 @@ class Machine final : public Hub {
     HW_TRY(monitor);
     monitor_ = *std::move(monitor);
     if (options_.has_spares()) {
-      keeper_ = std::make_unique<Keeper>(disk_, *peers_);
+      keeper_ = std::make_unique<Keeper>(disk_, *peers_, files_->meter());
       lender_ = std::jthread(Lend, std::cref(options_), std::ref(*peers_),
                              NewsSource(std::bind_front(&Machine::News, this)));
     }
@@ -212,7 +212,9 @@ class Machine final : public Hub {
       const bool holds = peers_->stint().value_or(Stint()).claim.has_value();
       std::optional<Instant> trouble = files_->trouble_since(Clock::now());
       if (!holds && !trouble) trouble = keeper_->trouble_since(Clock::now());
-      if (peers_->ShouldGiveUp(trouble, keeper_->quickest_sync())) Handle(&LifeCycle::OnDiskLost);
+      const double bytes_per_s = files_->meter()->BytesPerS(Clock::now());
+      if (peers_->ShouldGiveUp(trouble, keeper_->quickest_sync(), bytes_per_s))
+        Handle(&LifeCycle::OnDiskLost);
     }
   }
 

@@ -18,6 +18,9 @@ constexpr std::uint32_t kMaxShards = 1 << 16;
 constexpr std::uint64_t kScrubBytes = std::uint64_t{1} << 20U;
 // To pass over a shard that is no larger would save nothing.
 constexpr std::uint64_t kSmallShardBytes = 4096;
+// A whole model is synced in up to so many parts as it is written. One sync of it all would take a
+// sound disk so long that it would pass for hung, and could hold up the syncs of other files.
+constexpr std::uint32_t kSyncsOfAModel = 32;
 // A shard's tag is its number.
 constexpr std::uint64_t kIdTag = TagFromTop(1);
 constexpr std::uint64_t kMarkTag = TagFromTop(2);
@@ -82,8 +85,9 @@ struct DiskPayloads::Payload {
   // doesn't wait for an fsync.
   std::mutex writing;
   std::unique_ptr<File> writer;
-  std::uint64_t end = 0;  // Of the file that is being written, or was sealed.
-  bool closed = false;    // Removed, or its fsync failed.
+  std::uint64_t end = 0;      // Of the file that is being written, or was sealed.
+  bool closed = false;        // Removed, or its fsync failed.
+  std::uint32_t written = 0;  // Shards, into that file.
 
   std::mutex mutex;  // Changing the fields below takes both locks.
   std::vector<std::optional<Place>> shards;
@@ -310,6 +314,13 @@ Result<ShardPlace> DiskPayloads::Write(Payload& payload, const RecordHeader& hea
     return written.error();
   }
   payload.end = offset + bytes.size();
+  const std::uint32_t part = (payload.id.shards + kSyncsOfAModel - 1) / kSyncsOfAModel;
+  const bool is_model = !step || payload.id.version == 0;
+  if (is_model && ++payload.written % part == 0 && payload.written < payload.id.shards) {
+    const Status synced = payload.writer->Sync();
+    payload.closed = !synced.ok();
+    HW_TRY(synced);
+  }
   return Place{offset, bytes.size(), header.digest};
 }
 

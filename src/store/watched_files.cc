@@ -24,6 +24,14 @@ auto WatchedFiles::Watch(const Path& folder, const Call& call) {
   return result;
 }
 
+template <typename Call>
+Status WatchedFiles::Meter(std::uint64_t syncs_bytes, const Call& call) {
+  meter_->OnCall(Clock::now());
+  Status status = call();
+  meter_->OnReturn(Clock::now(), status.ok() ? syncs_bytes : 0);
+  return status;
+}
+
 class WatchedFiles::WatchedFile final : public File {
  public:
   WatchedFile(WatchedFiles& watch, Path folder, std::unique_ptr<File> file)
@@ -36,13 +44,15 @@ class WatchedFiles::WatchedFile final : public File {
     return Transfer([&] { return file_->Read(offset, out); });
   }
   Status Write(std::uint64_t offset, ByteView bytes) override {
-    return Transfer([&] { return file_->Write(offset, bytes); });
+    unsynced_ += bytes.size();
+    return Transfer([&] { return watch_.Meter(0, [&] { return file_->Write(offset, bytes); }); });
   }
   Status Truncate(std::uint64_t size) override {
     return watch_.Watch(folder_, [&] { return file_->Truncate(size); });
   }
   Status Sync() override {
-    return Transfer([&] { return file_->Sync(); });
+    return Transfer(
+        [&] { return watch_.Meter(unsynced_.exchange(0), [&] { return file_->Sync(); }); });
   }
   Status CheckRoom(std::uint64_t bytes) override {
     return watch_.Watch(folder_, [&] { return file_->CheckRoom(bytes); });
@@ -60,6 +70,7 @@ class WatchedFiles::WatchedFile final : public File {
   WatchedFiles& watch_;
   Path folder_;
   std::unique_ptr<File> file_;
+  std::atomic<std::uint64_t> unsynced_ = 0;
 };
 
 std::optional<Instant> WatchedFiles::trouble_since(Instant now) const {
@@ -109,7 +120,7 @@ Status WatchedFiles::MakeFolder(const Path& folder) {
 // Every durable write of the store ends with this call.
 Status WatchedFiles::SyncFolder(const Path& folder) {
   const Instant began = Clock::now();
-  HW_TRY(Watch(folder, [&] { return files_.SyncFolder(folder); }));
+  HW_TRY(Watch(folder, [&] { return Meter(0, [&] { return files_.SyncFolder(folder); }); }));
   const std::scoped_lock lock(mutex_);
   *std::shift_left(syncs_.begin(), syncs_.end(), 1) = Clock::now() - began;
   failing_.erase(folder / "");

@@ -9,6 +9,7 @@
 #include <set>
 #include <string>
 
+#include "store/disk_meter.h"
 #include "store/file_system.h"
 
 namespace headwater {
@@ -19,7 +20,12 @@ class WatchedFiles final : public FileSystem {
   // A folder that is not written again for this long is no longer known to fail.
   static constexpr Duration kFailureLasts = std::chrono::seconds(30);
 
-  explicit WatchedFiles(FileSystem& files) : files_(files) {}
+  // Watches of one disk share its meter.
+  explicit WatchedFiles(FileSystem& files,
+                        std::shared_ptr<DiskMeter> meter = std::make_shared<DiskMeter>())
+      : files_(files), meter_(std::move(meter)) {}
+
+  [[nodiscard]] const std::shared_ptr<DiskMeter>& meter() const { return meter_; }
 
   // When the oldest trouble began that still lasts: a call that hasn't returned, or failures in a
   // folder where nothing has become durable since.
@@ -55,8 +61,11 @@ class WatchedFiles final : public FileSystem {
 
   template <typename Call>
   auto Watch(const Path& folder, const Call& call);
+  template <typename Call>
+  Status Meter(std::uint64_t syncs_bytes, const Call& call);
 
   FileSystem& files_;
+  const std::shared_ptr<DiskMeter> meter_;
   std::atomic<bool> transfer_failed_ = false;
   std::atomic<std::uint64_t> failures_ = 0;
   mutable std::mutex mutex_;

@@ -22,6 +22,14 @@ TEST(Sizing, ThinLinksSetThePeriodAtTheAllReduceBound) {
   EXPECT_NEAR(sizing.period_s, sizing.wan_bytes * 8 / 10e9, 1e-6);
 }
 
+TEST(Sizing, ADiskWritesEachStepAndACheckpointNowAndThen) {
+  ClusterConfig config = Cluster(8, 10'000, 8);
+  config.checkpoint_every = 64;
+  const Sizing sizing = *SizeJob(config, {.values = 13e9});
+  EXPECT_NEAR(sizing.step_bytes_per_s * sizing.period_s, 13e9 / 8 * 1.2 / 8, 1);
+  EXPECT_NEAR((sizing.disk_bytes_per_s - sizing.step_bytes_per_s) * 64 * sizing.period_s, 13e9, 1);
+}
+
 TEST(Sizing, WideLinksGetMoreBitsAndLeaveThePaceToTheRounds) {
   ClusterConfig config = Cluster(3, 10'000);
   const Sizing sizing = *SizeJob(config, {.values = 10e6});

@@ -239,6 +239,53 @@ TEST(Placement, OneLongTroubleOfItsDiskMakesAMachineGiveUpIfASpareIsWilling) {
   EXPECT_FALSE(placement.ShouldGiveUp());
 }
 
+TEST(Placement, HoldersWhoseDisksHangTogetherGiveUpOnlyIfEachHasASpare) {
+  for (const std::uint32_t spares : {1, 2}) {
+    Region region(3, spares);
+    for (const MachineId machine : {1, 2}) region[machine].placement.value().OnDisk(Instant(1s));
+    region.Run(2min);
+    for (const MachineId machine : {1, 2})
+      EXPECT_EQ(region[machine].placement.value().ShouldGiveUp(), spares == 2);
+  }
+}
+
+// The first `busy` machines are in one call after another for an hour, as with checkpoints that
+// never end. Returns those that would give way at some time.
+std::set<int> GiveWayWhileBusy(int busy, Duration call, double rate, double spare_rate,
+                               bool last_hangs = false) {
+  constexpr int kSpareMachine = 3;
+  Region region(kSpareMachine, 1);
+  region[kSpareMachine].placement.value().OnCopies({.warm = StripeSet().set()});
+  region[kSpareMachine].placement.value().OnDiskRate(spare_rate);
+  std::set<int> giving;
+  for (Duration time{}; time < 1h; time += call) {
+    for (int machine = 0; machine < busy; ++machine) {
+      Placement& placement = region[machine].placement.value();
+      placement.OnOtherReplicas({.in_reach = true});
+      placement.OnDiskRate(rate);
+      placement.OnDisk(Instant(last_hangs && machine == busy - 1 ? Duration() : time));
+      if (placement.ShouldGiveUp()) giving.insert(machine);
+    }
+    region.Run(call);
+  }
+  return giving;
+}
+
+TEST(Placement, ADiskThatIsAsQuickAsTheSparesStaysHoweverBusyItIs) {
+  for (const Duration call : {2s, 20s}) {
+    EXPECT_THAT(GiveWayWhileBusy(1, call, 200e6, 300e6), ElementsAre());
+    EXPECT_THAT(GiveWayWhileBusy(1, call, 20e6, 300e6), ElementsAre(0));
+  }
+}
+
+TEST(Placement, AQuickSpareDoesNotMakeAllHoldersGiveWay) {
+  EXPECT_THAT(GiveWayWhileBusy(3, 2s, 250e6, 5e9), ElementsAre());
+}
+
+TEST(Placement, AHungDiskGivesWayBesideSlowOnes) {
+  EXPECT_THAT(GiveWayWhileBusy(3, 2s, 250e6, 5e9, /*last_hangs=*/true), ElementsAre(2));
+}
+
 TEST(Placement, AHeadThatIsSupersededByASpareThatHasGivenWayGoesOn) {
   Region region(2, 1);
   Placement& head = region[0].placement.value();
@@ -294,6 +341,30 @@ TEST(Placement, AMachineThatGaveUpLetsTheSpareInAndReturnsIfNoneCame) {
     region.Run(1min);
     EXPECT_EQ(region.Stripes()[1], spare_lives ? kSpare : 1);
   }
+}
+
+TEST(Placement, AMachineThatGaveUpReturnsAtOnceIfAnotherStripeIsVacant) {
+  Region region(3, 1);
+  region.Kill(2);
+  region.Start(1, /*stands_back=*/true);
+  region.Run(15s);
+  EXPECT_THAT(region[0].placement.value().holders(), testing::Each(testing::Ne(std::nullopt)));
+}
+
+TEST(Placement, AReturningHeadDoesNotWaitForItsSpareWhileAStripeIsVacant) {
+  Region region(3, 1);
+  Placement& spare = region[3].placement.value();
+  spare.OnCopies({.warm = StripeSet().set()});
+  region.Kill(0);
+  region.Run(4s);
+  region.Kill(2);
+  while (!spare.stance().claim) region.Run(kStep);
+  spare.OnWork(true);
+  spare.OnOtherReplicas({true, true});
+  ASSERT_TRUE(spare.stance().takes_over);
+  region.Start(0);
+  region.Run(10s);
+  EXPECT_THAT(region[1].placement.value().holders(), ElementsAre(0, 1, 3));
 }
 
 TEST(Placement, TwoSparesTakeTwoStripesAndADeadSpareIsPassedOver) {

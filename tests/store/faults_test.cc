@@ -117,5 +117,21 @@ TEST_F(StoreTest, APayloadWhoseFsyncFailedIsWrittenAgainBeforeItIsSealed) {
   EXPECT_THAT(CheckPayloads(store_->payloads()), testing::ElementsAre(1, 2));
 }
 
+TEST(Payloads, AModelIsSyncedInPartsAndAFailedPartGivesItUp) {
+  for (const bool fails : {false, true}) {
+    FakeDisk disk;
+    ASSERT_TRUE(Store::Format(kData, kOwner, disk).ok());
+    const auto store = Store::Open(kData, kRuntime, kOwner, disk);
+    PayloadStore& payloads = (*store)->payloads();
+    const PayloadId id{DigestOf(AsBytes("model")), PayloadKind::kCheckpoint, 7, 128};
+    int syncs = 0;
+    disk.fails = [&](std::string_view call) { return call == "sync" && ++syncs == 9 && fails; };
+    for (std::uint32_t shard = 0; shard < id.shards; ++shard)
+      EXPECT_EQ(payloads.Put(id, shard, AsBytes("values")).ok(), !fails || shard < 35) << shard;
+    EXPECT_EQ(syncs, fails ? 9 : 31);
+    EXPECT_EQ(payloads.Seal(id.name).ok(), !fails);
+  }
+}
+
 }  // namespace
 }  // namespace headwater

@@ -97,6 +97,23 @@ TEST(WatchedFiles, FailuresLastUntilTheirOwnFolderTakesAWrite) {
   EXPECT_EQ(files.trouble_since(Clock::now()), std::nullopt);
 }
 
+TEST(DiskMeter, GivesTheDisksOwnRateHoweverCallsOverlapOrRest) {
+  using namespace std::chrono_literals;
+  DiskMeter meter;
+  Instant now;
+  EXPECT_EQ(meter.BytesPerS(now), 0);
+  for (const int sharers : {1, 3}) {
+    for (int round = 0; round < 200; ++round, now += 1s) {
+      for (int call = 0; call < sharers; ++call) meter.OnCall(now);
+      now += sharers * 100ms;
+      for (int call = 0; call < sharers; ++call) meter.OnReturn(now, 25'000'000);
+    }
+    EXPECT_NEAR(meter.BytesPerS(now), 250e6, 5e6);
+  }
+  meter.OnCall(now);
+  EXPECT_LT(meter.BytesPerS(now + 20s), 25e6);
+}
+
 TEST(WatchedFiles, SyncsAreSlowOnlyWhileAllOfTheLastFewWere) {
   constexpr Duration kSlow = std::chrono::milliseconds(5);
   FakeDisk disk;

@@ -65,6 +65,9 @@ class Commands:
 
     def hub(self, machine: Machine) -> Process:
         command = [*self._on_machine("serve", machine), *flags(runtime=self.runtime(machine))]
+        if rate := self.scenario.disk_mb_s:
+            disk = f"LD_PRELOAD={self.programs['headwater-disk.so']}"
+            command = ["env", disk, f"HEADWATER_LAB_DISK_MB_S={rate}", *command]
         return self._process(machine.name, command)
 
     def _on_machine(self, verb: str, machine: Machine) -> list[Argument]:

@@ -133,6 +133,7 @@ class Scenario:
     rtt_ms: tuple[float, float]
     mtu: int
     lan: Lan | None
+    disk_mb_s: float | None  # What each hub machine's disk writes.
     hub: dict[str, str | float | bool]
     regions: tuple[Region, ...]
     sites: tuple[Site, ...]

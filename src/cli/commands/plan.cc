@@ -39,6 +39,8 @@ Json AsJson(const ClusterConfig& config, const Sizing& sizing, const StripesNeed
           {"stripes", config.stripes},
           {"memory_bytes", std::llround(sizing.memory_bytes)},
           {"disk_bytes", std::llround(sizing.disk_bytes)},
+          {"disk_bytes_per_s", std::llround(sizing.disk_bytes_per_s)},
+          {"step_bytes_per_s", std::llround(sizing.step_bytes_per_s)},
           {"lan_mbit_s", sizing.lan_mbit_s},
           {"cores", sizing.cores},
           {"short_of", sizing.short_of.empty() ? Json() : Json(sizing.short_of)},
@@ -74,6 +76,8 @@ void Print(const ClusterConfig& config, const Job& job, const Sizing& sizing,
   fmt::print("Each machine of a hub, with stripes = {}:\n", config.stripes);
   fmt::print("Memory          {}\n", Amount(sizing.memory_bytes));
   fmt::print("Disk            {}\n", Amount(sizing.disk_bytes));
+  fmt::print("Disk writes     {}/s for its stripe and for each copy, of which steps need {}/s\n",
+             Amount(sizing.disk_bytes_per_s), Amount(sizing.step_bytes_per_s));
   fmt::print("Network         {:.0f} Mbit/s from its sites\n", sizing.lan_mbit_s);
   fmt::print("Cores           {:.1f}\n", sizing.cores);
   if (!sizing.short_of.empty()) {

@@ -157,8 +157,11 @@ class Keeper::Follower {
   std::jthread thread_;
 };
 
-Keeper::Keeper(const MachineDisk& disk, Peers& peers)
-    : disk_(disk), peers_(peers), thread_(std::bind_front(&Keeper::Run, this)) {}
+Keeper::Keeper(const MachineDisk& disk, Peers& peers, std::shared_ptr<DiskMeter> meter)
+    : disk_(disk),
+      peers_(peers),
+      files_(FileSystem::Real(), std::move(meter)),
+      thread_(std::bind_front(&Keeper::Run, this)) {}
 
 Keeper::~Keeper() = default;
 

@@ -15,7 +15,7 @@ namespace headwater {
 // Runs on threads of its own until it is destroyed. Its methods are for any thread.
 class Keeper {
  public:
-  Keeper(const MachineDisk& disk, Peers& peers);
+  Keeper(const MachineDisk& disk, Peers& peers, std::shared_ptr<DiskMeter> meter);
   Keeper(const Keeper&) = delete;
   Keeper& operator=(const Keeper&) = delete;
   ~Keeper();
@@ -40,7 +40,7 @@ class Keeper {
 
   const MachineDisk& disk_;
   Peers& peers_;
-  WatchedFiles files_{FileSystem::Real()};
+  WatchedFiles files_;
   std::mutex mutex_;
   std::map<StripeId, std::unique_ptr<Follower>> followers_;
   StripeSet on_disk_ = StripeSet().set();  // Those that may have a folder.

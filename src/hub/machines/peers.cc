@@ -83,6 +83,8 @@ Frame FrameOf(const Stance& stance, std::uint64_t start, const proto::MachineFil
   }
   frame.mutable_stance()->set_takes_copies(stance.copies.takes_more);
   frame.mutable_stance()->set_slow_disk(stance.slow_disk);
+  frame.mutable_stance()->set_disk_rate_bits(stance.disk_rate_bits);
+  frame.mutable_stance()->set_ailment(static_cast<std::uint32_t>(stance.ailment));
   if (stance.vacates) frame.mutable_stance()->set_vacates(*stance.vacates);
   frame.mutable_stance()->set_listens(stance.listens);
   frame.mutable_stance()->set_takes_over(stance.takes_over);
@@ -115,6 +117,9 @@ Stance StanceIn(const Frame::Stance& told) {
       .serves = told.serves(),
       .copies = {SetOf(told.copies_kept()), SetOf(told.copies_warm()), told.takes_copies()},
       .slow_disk = told.slow_disk(),
+      .disk_rate_bits = std::min(told.disk_rate_bits(), 64U),
+      .ailment = static_cast<Ailment>(
+          std::min(told.ailment(), static_cast<std::uint32_t>(Ailment::kHung))),
       .listens = told.listens(),
       .takes_over = told.takes_over(),
       .stocked = told.stocked(),
@@ -491,10 +496,12 @@ bool Peers::MayHaveReplacedDisk() const {
   return placement_.MayHaveReplacedDisk();
 }
 
-bool Peers::ShouldGiveUp(std::optional<Instant> trouble_since, Duration quickest_sync) {
+bool Peers::ShouldGiveUp(std::optional<Instant> trouble_since, Duration quickest_sync,
+                         double bytes_per_s) {
   const std::scoped_lock lock(mutex_);
   placement_.OnDisk(trouble_since);
   placement_.OnSyncs(quickest_sync);
+  placement_.OnDiskRate(bytes_per_s);
   return placement_.ShouldGiveUp();
 }
 

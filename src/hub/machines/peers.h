@@ -47,8 +47,9 @@ class Peers {
   void OnDiskFailed();
   // Whether it holds a stripe, and its hub isn't stocked with it.
   [[nodiscard]] bool restocking() const;
-  // Takes the state of its disk, as Placement::OnDisk and OnSyncs do.
-  [[nodiscard]] bool ShouldGiveUp(std::optional<Instant> trouble_since, Duration quickest_sync);
+  // Takes the state of its disk, as Placement::OnDisk, OnSyncs and OnDiskRate do.
+  [[nodiscard]] bool ShouldGiveUp(std::optional<Instant> trouble_since, Duration quickest_sync,
+                                  double bytes_per_s);
   [[nodiscard]] bool HearsWillingSpare() const;
   [[nodiscard]] bool PrefersSpare() const;
   void OnTurn(bool has_come);

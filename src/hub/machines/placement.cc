@@ -1,6 +1,7 @@
 #include "hub/machines/placement.h"
 
 #include <algorithm>
+#include <bit>
 #include <set>
 
 namespace headwater {
@@ -60,6 +61,18 @@ bool Placement::TakesOver() const {
   return claim_ == Claim() && at_work_ && replicas_.voting && clock_.now() - claimed_at_ < patience;
 }
 
+// No hub can be whole without it, so it must not wait for another machine.
+bool Placement::IsNeeded() const {
+  for (StripeId stripe = 0; stripe < rules_.stripes; ++stripe) {
+    if (clock_.now() - vacant_since_[stripe] < rules_.takeover) continue;
+    bool has_spare = false;
+    for (MachineId machine = 0; machine < rules_.machines; ++machine)
+      has_spare = has_spare || WouldTake(machine, stripe);
+    if (!has_spare) return true;
+  }
+  return false;
+}
+
 bool Placement::AwaitsNewHead() const {
   if (settled_ || !claim_ || claim_->stripe != 0) return false;
   for (MachineId machine = 0; machine < rules_.machines; ++machine) {
@@ -77,6 +90,10 @@ void Placement::OnRefused(MachineId by) {
 
 void Placement::OnDisk(std::optional<Instant> trouble_since) {
   if (std::exchange(trouble_, trouble_since) != trouble_since) troubled_at_ = clock_.now();
+}
+
+void Placement::OnDiskRate(double bytes_per_s) {
+  disk_rate_bits_ = std::bit_width(static_cast<std::uint64_t>(std::min(bytes_per_s, 1e18)));
 }
 
 // A disk may have room for steps and none for the weights, so that no one trouble lasts.
@@ -158,7 +175,13 @@ void Placement::Advance(Instant now) {
   slowness_ = std::clamp(slowness_ + (slow ? 1 : -2) * (clock_.now() - before), Duration(),
                          2 * kSlowerThanSpare);
   const bool listened = clock_.now() >= kListenFirst || std::ranges::all_of(others_, &Other::tried);
-  settled_ = settled_ || (listened && !AwaitsNewHead());
+  ailment_ = AilmentAfter(0.5);
+  const bool needed = IsNeeded();
+  if (needed) {
+    rules_.stands_back = false;
+    rests_until_ = {};
+  }
+  settled_ = settled_ || (listened && (needed || !AwaitsNewHead()));
   if (superseded_at_ && HearsAll()) superseded_at_.reset();
   if (superseded_at_ && clock_.now() - *superseded_at_ >= kListenFirst) Yield();
   GiveWayIfCutOff();
@@ -242,6 +265,8 @@ Stance Placement::stance() const {
                      .warm = warm_ & copy_orders_.keep,
                      .takes_more = clock_.now() >= takes_copies_at_},
           .slow_disk = syncs_slowly_ || slowness_ >= kSlowerThanSpare / 10,
+          .disk_rate_bits = disk_rate_bits_,
+          .ailment = claim_ ? ailment_ : Ailment::kNone,
           .listens = !settled_,
           .takes_over = TakesOver(),
           .stocked = stocked_,
@@ -396,14 +421,45 @@ bool Placement::HearsWillingSpare() const {
 }
 
 bool Placement::ShouldGiveUp() const {
-  const bool stuck = trouble_ && clock_.now() - troubled_at_ >= kDiskPatience * rules_.takeover;
-  const bool slow = overdue_ >= kSlowDiskPatience * rules_.takeover;
-  return stance().claim && (((stuck || slow) && HearsWillingSpare()) ||
-                            (PrefersSpare() && (claim_.value().stripe != 0 || !lacks_turn_)));
+  const Ailment ailment = AilmentAfter(1);
+  if (ailment == Ailment::kNone || !HasSparesFor(ailment)) return false;
+  const bool can_wait = ailment == Ailment::kSlow && overdue_ < kSlowDiskPatience * rules_.takeover;
+  return !can_wait || claim_.value().stripe != 0 || !lacks_turn_;
 }
 
 bool Placement::PrefersSpare() const {
-  return stance().claim && slowness_ >= kSlowerThanSpare && HearsQuickerSpare();
+  return stance().claim && slowness_ >= kSlowerThanSpare && HearsQuickerSpare() &&
+         HasSparesFor(Ailment::kSlow);
+}
+
+Ailment Placement::AilmentAfter(double share) const {
+  if (!stance().claim) return Ailment::kNone;
+  if (trouble_ && clock_.now() - troubled_at_ >= share * kDiskPatience * rules_.takeover)
+    return Ailment::kHung;
+  if (slowness_ >= share * kSlowerThanSpare && HearsQuickerSpare()) return Ailment::kSlow;
+  if (overdue_ < share * kSlowDiskPatience * rules_.takeover) return Ailment::kNone;
+  for (MachineId machine = 0; machine < rules_.machines; ++machine) {
+    if (WouldTake(machine, claim_.value().stripe) && IsOutrunBy(StanceOf(machine).value()))
+      return Ailment::kSlow;
+  }
+  return Ailment::kNone;
+}
+
+// A hub needs every stripe, so giving way helps only if all holders that are as ill can do so. If
+// they can't, the trouble is the job's or the region's, and all would only lose their work.
+bool Placement::HasSparesFor(Ailment ailment) const {
+  int spares = 0;
+  int ailing = 1;
+  for (MachineId machine = 0; machine < rules_.machines; ++machine) {
+    if (machine == rules_.self) continue;
+    if (WouldTake(machine, claim_.value().stripe)) ++spares;
+    if (StanceOf(machine).value_or(Stance()).ailment >= ailment) ++ailing;
+  }
+  return spares >= ailing;
+}
+
+bool Placement::IsOutrunBy(const Stance& spare) const {
+  return spare.disk_rate_bits == 0 || spare.disk_rate_bits >= disk_rate_bits_ + kQuickerBits;
 }
 
 bool Placement::HearsQuickerSpare() const {
@@ -411,7 +467,9 @@ bool Placement::HearsQuickerSpare() const {
   if (!MayBeSpared()) return false;
   for (MachineId machine = 0; machine < rules_.machines; ++machine) {
     const Stance other = StanceOf(machine).value_or(Stance());
-    if (WouldTake(machine, stripe) && other.copies.warm[stripe] && !other.slow_disk) return true;
+    if (WouldTake(machine, stripe) && other.copies.warm[stripe] && !other.slow_disk &&
+        IsOutrunBy(other))
+      return true;
   }
   return false;
 }

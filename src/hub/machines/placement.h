@@ -74,6 +74,9 @@ class Placement {
   // long enough to add up to the second, while a spare's disk keeps a copy with ease.
   static constexpr Duration kSlowCall = std::chrono::milliseconds(100);
   static constexpr Duration kSlowerThanSpare = std::chrono::seconds(30);
+  // A disk that is only busy is as quick as the spare's. So a slow one gives way only to a disk
+  // whose rate is so many bits wider, which is over four times as high.
+  static constexpr std::uint32_t kQuickerBits = 3;
   // After a copy has failed, it takes no other for this long.
   static constexpr Duration kRestFromCopies = std::chrono::minutes(5);
 
@@ -90,6 +93,8 @@ class Placement {
   void OnDisk(std::optional<Instant> trouble_since);
   // The quickest of its copies' last syncs. A spare writes too little to be kept busy by slow ones.
   void OnSyncs(Duration quickest) { syncs_slowly_ = quickest >= kSlowCall; }
+  // As DiskMeter has it.
+  void OnDiskRate(double bytes_per_s);
   // Its disk has refused a call.
   void OnDiskFailed();
   // Whether its stripe is at work, and has no link to any other region.
@@ -170,6 +175,11 @@ class Placement {
   void Yield();
   void Deal();
   [[nodiscard]] bool HearsQuickerSpare() const;
+  // It counts a trouble that has lasted for `share` of its patience.
+  [[nodiscard]] Ailment AilmentAfter(double share) const;
+  [[nodiscard]] bool IsOutrunBy(const Stance& spare) const;
+  [[nodiscard]] bool HasSparesFor(Ailment ailment) const;
+  [[nodiscard]] bool IsNeeded() const;
   void GiveWayIfCutOff();
   void Become(std::optional<Claim> claim);
   [[nodiscard]] bool HoldsOn() const;
@@ -208,6 +218,8 @@ class Placement {
   Duration overdue_{};   // The time in troubles past their first `takeover`, less all other time.
   Duration slowness_{};  // The time in slow calls, less twice all other time.
   bool syncs_slowly_ = false;
+  std::uint32_t disk_rate_bits_ = 0;
+  Ailment ailment_ = Ailment::kNone;  // It tells the others halfway, so that all know in time.
   bool lacks_turn_ = false;
   OtherReplicas replicas_;
   CopyOrders copy_orders_;

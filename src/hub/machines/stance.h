@@ -21,6 +21,9 @@ struct Copies {
   friend bool operator==(const Copies&, const Copies&) = default;
 };
 
+// Why a holder will give way to a spare, if nothing changes. The later is the graver.
+enum class Ailment : std::uint8_t { kNone, kSlow, kHung };
+
 struct Stance {
   std::optional<Claim> claim;  // Empty at a spare.
   bool willing = false;        // A spare that would take a stripe.
@@ -31,7 +34,9 @@ struct Stance {
   // the head, and while an earlier process of this machine may have shown more.
   std::optional<Shown> shown;
   Copies copies;
-  bool slow_disk = false;           // It has lately spent most of its time in slow calls.
+  bool slow_disk = false;            // It has lately spent most of its time in slow calls.
+  std::uint32_t disk_rate_bits = 0;  // The width of its disk's bytes a second. Zero if unknown.
+  Ailment ailment = Ailment::kNone;
   std::optional<StripeId> vacates;  // It is stopping, and a spare may take this stripe at once.
   bool listens = false;             // It has just started, and doesn't act on its claim yet.
   bool takes_over = false;          // A new head that can recover without the one it replaces.

@@ -48,6 +48,7 @@ void HubProcess::Tick() {
   if (region_.has_spares() && !life_.over()) {
     TickKeeper();
     placement_.OnDisk(TroubleSince());
+    placement_.OnDiskRate(host_.disk_bytes_per_s);
     if (placement_.ShouldGiveUp()) DoAtOnce(life_.OnDiskLost());
   }
   if (asked_to_stop_) DoAtOnce(life_.OnLeave(placement_.LendingWith(false), world_.now()));
@@ -68,7 +69,7 @@ void HubProcess::Tick() {
 
 std::optional<Instant> HubProcess::TroubleSince() const {
   if (!region_.DiskWorks(self_)) return host_.disk_bad_since;
-  if (host_.disk_slow) return std::chrono::floor<std::chrono::seconds>(world_.now());
+  if (host_.disk_busy) return std::chrono::floor<std::chrono::seconds>(world_.now());
   return std::nullopt;
 }
 

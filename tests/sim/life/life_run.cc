@@ -207,11 +207,18 @@ class Run {
                                    [this] { return CopiesAreDealt(); }),
                    "the copies didn't settle on one for each stripe");
     const MachineId head = region_.grants.back().hub.front();
+    const std::size_t grants = region_.grants.size();
+    for (const MachineId holder : region_.grants.back().hub) region_.hosts[holder].disk_busy = true;
+    World::Require(!world_.RunUntil(2min, [&] { return region_.grants.size() != grants; }),
+                   "a long checkpoint on sound disks ended a hub");
+    for (auto& host : region_.hosts) host.disk_busy = false;
     world_.Trace(head, "== has a slow disk");
-    region_.hosts[head].disk_slow = true;
+    region_.hosts[head].disk_busy = true;
+    region_.hosts[head].disk_bytes_per_s /= 10;
     World::Require(world_.RunUntil(2min, [&] { return region_.grants.back().hub.front() != head; }),
                    "a head with a slow disk kept its stripe");
-    region_.hosts[head].disk_slow = false;
+    region_.hosts[head].disk_busy = false;
+    region_.hosts[head].disk_bytes_per_s *= 10;
     RequireOneHub((Placement::kDiskPatience + 2) * region_.takeover + kTimeToStart,
                   "no hub worked after a slow disk");
   }

@@ -31,7 +31,8 @@ struct Host {
   Instant offline_until;  // It has no WAN.
   Instant disk_bad_since;
   Instant disk_bad_until;
-  bool disk_slow = false;   // It is always in a call of a second.
+  bool disk_busy = false;  // It is always in a call of a second.
+  double disk_bytes_per_s = 250e6;
   bool disk_hangs = false;  // Otherwise a bad disk fails at once.
 };
 
