@@ -113,6 +113,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [vouching](vouching.md) | A rebooted replica in a bare majority |
 | [arithmetic-of-format-3](arithmetic-of-format-3.md) | Changing how versions are computed, while old ones still replay |
 | [storage](storage.md) | What a hub can know of its disk after a crash |
+| [busy-disks](busy-disks.md) | Telling a busy disk from a sick one, and machines that wait beside a vacant stripe |
 | [disk-damage](disk-damage.md) | Scrubbing, and mending single records |
 | [aging](aging.md) | Snapshots and chapters, so that a start costs the same at any age |
 | [waits](waits.md) | What users wait for beside training, and an export that holds no model |
