@@ -275,7 +275,7 @@ TEST(Stalls, KnownBugASiteWaitsWhenItsHubReturnsWithoutALease) {
   EXPECT_LT(site.waited_s, 6);
 }
 
-TEST(Stalls, KnownBugAFileThatHasEndedOutlastsAStepOnAnotherSet) {
+TEST(Stalls, AFileThatHasEndedOutlastsAStepOnAnotherSet) {
   LongBatches files;
   data::Trained work;
   files.Begin(1, 1, {{7, {{0, 1}}}});
@@ -285,7 +285,11 @@ TEST(Stalls, KnownBugAFileThatHasEndedOutlastsAStepOnAnotherSet) {
   ASSERT_TRUE(files.has(1));
   files.OnStep(/*has_tokens=*/true, work);
   files.OnEnding();
-  KnownBug([&] { EXPECT_TRUE(files.has(1)); });
+  EXPECT_TRUE(files.has(1));
+  EXPECT_TRUE(files.IsInLastStep());
+  files.OnSeal(1, work);
+  EXPECT_FALSE(files.has(1));
+  EXPECT_EQ(data::Finished(work).at(7), (data::Spans{{0, 1}}));
 }
 
 TEST(Stalls, KnownBugNoSiteWaitsForACutToHealAtTheEndOfTheLastPass) {

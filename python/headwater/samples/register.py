@@ -82,6 +82,8 @@ class Register:
         self.supplies: WeakValueDictionary[int, Holder] = WeakValueDictionary()  # By number.
         self.holding: set[Any] = set()  # The supplies that have work for a step.
         self.steps = 0  # Those with tokens.
+        # The last update was refused only for failed samples. The first rank's library knows that.
+        self.ends_with_last_try = False
         self.loops_thread: threading.Thread | None = None
         self._named: Named | None = None  # For an optimizer's step that may come.
         self._unstepped: Named = {}  # The last that were named, if no step has followed.
@@ -171,7 +173,7 @@ class Register:
             own, trained, self._own, self._trained = self._own, self._trained, {}, {}
             for supply, stubs in _joined(own, trained).items():
                 supply.use(stubs, lacks_peers=supply.is_shared and supply in own)
-            self.steps += 1
+            self.steps, self.ends_with_last_try = self.steps + 1, False
             for supply in self.holding.copy():
                 supply.after_step()
 

@@ -268,7 +268,7 @@ class Supply:
             self.register.holding.add(self)
         return stubs
 
-    def _take_back(self, is_due: Callable[[Out], bool]) -> None:
+    def _take_back(self, is_due: Callable[[Out], bool], is_at_end: bool = False) -> None:
         """The loop may have trained a batch that it passed by, so the ledger lists that one.
 
         It has had a try at such a batch, and at one that it would otherwise get for ever.
@@ -277,7 +277,10 @@ class Supply:
             del self._out[out.number]
             if out.is_overtaken:
                 self.doubt(out.stubs[out.is_open])
-            was_in_vain = out.iteration.has_run_out and not out.iteration.newest_trained
+            is_stuck = is_at_end and out.step == self.register.steps
+            was_in_vain = (
+                out.iteration.has_run_out or is_stuck
+            ) and not out.iteration.newest_trained
             self._return(out, is_try=out.is_overtaken or was_in_vain)
 
     def _left_at_end(self) -> set[Out]:
@@ -335,7 +338,7 @@ class Supply:
                 with self._lock:
                     left = self._left_at_end()
                     for supply in self._kin():
-                        supply._take_back(left.__contains__)
+                        supply._take_back(left.__contains__, is_at_end=True)
                 continue
             if outlook is Outlook.DONE or not (may_wait and is_idle):
                 break
@@ -346,6 +349,9 @@ class Supply:
             self._host.end_open_step()
             self._host.idle()
             time.sleep(ENDING_POLL_S)
+        if self.is_over and self.is_shared and (is_loop or self._is_loops_thread):
+            is_last = self._sampler and self._sampler.ends_with_last_try()
+            self.register.ends_with_last_try = bool(self._agreed(bool(is_last)))
         if len(versions) > 1 and may_wait:
             self._host.after_wait()
         return drawn

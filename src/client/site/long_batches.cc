@@ -35,6 +35,7 @@ bool LongBatches::End(std::uint64_t batch) {
 }
 
 void LongBatches::OnStep(bool has_tokens, data::Trained& work) {
+  has_open_work_ |= has_tokens;
   if (has_tokens) in_newest_step_ = Has(Stage::kOpen) || Has(Stage::kInLastStep);
   for (auto& [id, batch] : batches_) {
     if (batch.stage == Stage::kEnded) continue;
@@ -48,13 +49,13 @@ void LongBatches::OnStep(bool has_tokens, data::Trained& work) {
 }
 
 void LongBatches::OnWorkDropped() {
-  in_newest_step_ = false;
+  has_open_work_ = in_newest_step_ = false;
   for (auto& [id, batch] : batches_) batch.is_lost = true;
   DropLost();
 }
 
 void LongBatches::OnSeal(std::uint64_t update, data::Trained& work) {
-  in_newest_step_ = false;
+  has_open_work_ = in_newest_step_ = false;
   std::map<std::uint64_t, std::uint64_t> joined;
   std::erase_if(batches_, [&](const auto& each) {
     const Long& batch = each.second;
@@ -88,7 +89,8 @@ void LongBatches::OnFate(data::Span updates, bool applied) {
 }
 
 void LongBatches::OnEnding() {
-  if (in_newest_step_) return;
+  in_newest_step_ = has_open_work_;  // Even if that step was on another set, it may be the last.
+  if (has_open_work_) return;
   std::erase_if(batches_, [](const auto& each) { return each.second.stage == Stage::kEnded; });
 }
 

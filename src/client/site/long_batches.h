@@ -32,6 +32,7 @@ class LongBatches {
   void OnEnding();
 
   [[nodiscard]] bool has(std::uint64_t batch) const { return batches_.contains(batch); }
+  [[nodiscard]] bool has_open_work() const { return has_open_work_; }
   // Whether an update that is sealed with the next step can't name all that have ended.
   [[nodiscard]] bool AwaitsVerdicts() const;
   // Whether the open work ends with a part of one.
@@ -61,6 +62,7 @@ class LongBatches {
   void DropLost();
 
   std::map<std::uint64_t, Long> batches_;
+  bool has_open_work_ = false;   // So an update will follow.
   bool in_newest_step_ = false;  // Of the open work.
 };
 

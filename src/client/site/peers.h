@@ -22,6 +22,9 @@ void SealIfAwaited(Site& site);
 void ReportStepSquares(Site& site, double squares);
 // Why the hub has refused the sampler's site for good, if it has. This is for any site.
 std::optional<Error> RefusalOf(const Sampler& sampler);
+// Whether the site's last update was refused only for samples that have failed. Leave doesn't
+// report that, but only on this rank. This is for any site.
+bool EndsWithLastTry(const Sampler& sampler);
 // Runs `work` as time that the loop spends in the library.
 void AsLibrary(Site& site, const std::function<void()>& work);
 

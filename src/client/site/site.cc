@@ -412,8 +412,9 @@ class TrainingSite final : public Site {
   // Whether a version holds the last step, once that is known.
   [[nodiscard]] std::optional<Status> Outcome() const {
     if (work_.tokens > 0) return std::nullopt;
-    const std::optional<Status> newest =
-        exchange_->With([](const View& view) { return view.session.Outcome(); });
+    const std::optional<Status> newest = exchange_->With([](const View& view) {
+      return view.session.stock().EndsWithLastTry() ? Status() : view.session.Outcome();
+    });
     return newest && newest->ok() ? dropped_ : newest;
   }
 
@@ -567,6 +568,10 @@ void ReportStepSquares(Site& site, double squares) {
 
 std::optional<Error> RefusalOf(const Sampler& sampler) {
   return dynamic_cast<const SiteSampler&>(sampler).refusal();
+}
+
+bool EndsWithLastTry(const Sampler& sampler) {
+  return dynamic_cast<const SiteSampler&>(sampler).ends_with_last_try();
 }
 
 void AsLibrary(Site& site, const std::function<void()>& work) {

@@ -27,7 +27,9 @@ Suspects::Group Suspects::OnSpoiled(const data::Places& places) {
   const bool was_sound = std::exchange(site_is_sound_, false);
   Group tried = Within(trial_, places);
   Group others;
+  bool is_alone = true;
   for (const auto& [key, spans] : places) {
+    is_alone &= data::Ranges(spans).Without(TrialOf(key)).empty();
     if (data::Ranges own = data::InPasses(spans).Without(TrialOf(key)); !own.empty())
       others[key] = std::move(own);
   }
@@ -36,13 +38,14 @@ Suspects::Group Suspects::OnSpoiled(const data::Places& places) {
     trial_.clear();
     groups_.pop_front();
     // Among others it must fail twice, and its first companions must pass in between.
-    if (trial_is_last_ && (others.empty() || tried == accused_)) {
+    if (trial_is_last_ && (is_alone || (tried == accused_ && witnesses_.empty()))) {
       culprit = std::move(tried);
       accused_.clear();
       halves_ = false;
     } else {
       halves_ = !trial_is_last_;
       accused_ = trial_is_last_ ? tried : Group();
+      witnesses_ = others;
       groups_.push_front(std::move(tried));
       if (trial_is_last_) groups_.push_front(std::exchange(others, {}));
       if (groups_.size() > kMostGroups) groups_.pop_back();
@@ -56,21 +59,33 @@ Suspects::Group Suspects::OnSpoiled(const data::Places& places) {
   return culprit;
 }
 
+void Suspects::OnApplied(const data::Places& places) {
+  site_is_sound_ = true;
+  for (const auto& [key, applied] : Within(witnesses_, places)) {
+    witnesses_[key].Remove(applied);
+    if (witnesses_[key].empty()) witnesses_.erase(key);
+  }
+}
+
 void Suspects::Forget(std::uint64_t key) {
+  witnesses_.erase(key);
   for (Group& group : groups_) group.erase(key);
   trial_.erase(key);
+}
+
+bool Suspects::HasAnyOf(const std::vector<std::uint64_t>& keys) const {
+  return std::ranges::any_of(groups_, [&](const Group& group) {
+    return std::ranges::any_of(keys, [&](std::uint64_t key) { return group.contains(key); });
+  });
 }
 
 void Suspects::MakeWayFor(const std::vector<std::uint64_t>& keys) {
   const auto is_other = [&keys](const auto& each) {
     return std::ranges::count(keys, each.first) == 0;
   };
-  const auto has_only_others = [&](const Group& group) {
-    return std::ranges::all_of(group, is_other);
-  };
-  if (std::ranges::all_of(groups_, has_only_others)) return;
   for (Group& group : groups_) std::erase_if(group, is_other);
   std::erase_if(trial_, is_other);
+  std::erase_if(witnesses_, is_other);
 }
 
 Suspects::Group Suspects::NextTrial(const data::Places& in_hand, std::uint64_t batch) {

@@ -16,12 +16,15 @@ class Suspects {
  public:
   using Group = std::map<std::uint64_t, data::Ranges>;  // By the set's key. None is empty.
 
-  // Takes an update's places. Returns the culprit, once that is found.
+  // Takes an update's places, but for those known to be sound. Returns the culprit, once that is
+  // found.
   Group OnSpoiled(const data::Places& places);
-  void OnApplied() { site_is_sound_ = true; }
+  void OnApplied(const data::Places& places);
   void Forget(std::uint64_t key);
-  // The loop waits for these sets, and so may train no trial of another. If any of their places
-  // await a trial, the others' become ordinary ones again.
+  // Whether any places of these sets await a trial.
+  [[nodiscard]] bool HasAnyOf(const std::vector<std::uint64_t>& keys) const;
+  // The loop waits for these sets, and trains no trial of another. So the others' places become
+  // ordinary ones again.
   void MakeWayFor(const std::vector<std::uint64_t>& keys);
 
   // The places to try next, unless the last ones are still among those `in_hand`. They fill whole
@@ -40,6 +43,7 @@ class Suspects {
   bool trial_is_last_ = false;  // It was all that its group had left.
   bool halves_ = false;         // The first group is what is left of a trial that has failed.
   Group accused_;               // It has failed as the last of its group.
+  Group witnesses_;             // Those that it failed with, and that have yet to be applied.
   bool site_is_sound_ = false;  // Work was applied since the last spoiled update.
 };
 
