@@ -57,6 +57,24 @@ One of nine sites flips its gradients from step 100 of 400. One run each:
 
 The last row is the price: that run was only slowed, and still got a warning and an old version. It was not paged.
 
+## Sound runs that were called ruined
+
+**A planned change of the mixture** took the sites' loss from 2.0 to 2.6, while the evaluated loss kept falling. `status` advised a restore for the next 10,000 steps.
+The sites' loss can't tell this from ruin. The ledger knows each set's samples, so it could see that the mixture changed. That was turned down, since a bad new data set is just when the alarm is wanted, and a loop with its own data shows nothing.
+So one of two statements ends the doubt. An evaluator finds a version from within the rise as good as the last good one, or the operator runs `accept-loss`. The watches then begin again. A doubt remains between the rise and the next evaluation.
+
+**A loss near or under zero,** such as a policy gradient's, was in doubt in most looks, for three reasons:
+
+- Regions were compared by the ratio of their losses, which means nothing near zero. The difference must now also pass the run's own noise.
+- That noise was measured between two smoothed losses. With versions of one step, those move a third as much as the loss strays. The floor of 15% had hidden this for losses well above zero.
+- A mean of the rises is too small for a loss with long tails. A loss that has been negative is judged by its largest recent change, either way. For other losses that would hide a spike behind a young run's fall.
+
+With noise of 0.1 around 0, 0.1, -0.1 and -3, and versions of 1 to 40 steps, none of 8,000 looks was in doubt, and a rise of 5 was named each time.
+Around 0.3 the loss is seldom negative, and its noise is a third of its size. There 15 of 2,000 looks were in doubt, all before version 100, and the doubts passed by themselves. The test leaves that level out.
+The first form learnt the largest change from every loss. With versions of one step it learnt the ruin's first step too, and then missed the ruin.
+
+A floor of 2% of all that the loss has fallen was turned down. A regression that falls from 10,000 to 1 could then rise to 150 unnamed.
+
 ## A broken run, restored
 
 `bench/client/restoring.py`: the example's GPT on 2 regions of 2 sites, with the default settings. From step 400 every site had a

@@ -33,6 +33,7 @@ int Main(int count, char** words) {
   AddTensorBoard(line);
   AddMembers(line);
   AddQuarantine(line);
+  AddAcceptLoss(line);
   AddData(line);
   AddExport(line);
   AddBackup(line);

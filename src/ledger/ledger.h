@@ -102,6 +102,7 @@ class Ledger {
   [[nodiscard]] Result<Progress> ProgressAt(VersionNumber version) const;
   [[nodiscard]] Progress progress() const { return state_.progress; }
   [[nodiscard]] proto::RunHealth health() const;
+  [[nodiscard]] std::uint64_t loss_accepted_at() const { return state_.health.accepted_at(); }
   [[nodiscard]] const Evaluations& evaluations() const { return state_.health.evaluations(); }
   [[nodiscard]] std::vector<Throughput> ClaimsBeside(RegionId region) const {
     return state_.health.ClaimsBeside(region);

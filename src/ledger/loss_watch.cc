@@ -6,6 +6,7 @@
 namespace headwater {
 namespace {
 
+constexpr double kSmoothingSteps = 10;
 constexpr double kFallingSteps = 50;
 constexpr double kRisingSteps = 1000;
 constexpr double kLeastRise = 0.15;
@@ -17,7 +18,10 @@ constexpr double kLongestSpikeSteps = 10'000;
 
 }  // namespace
 
-void LossWatch::Take(double loss, double steps) {
+double SmoothingWeight(double steps) { return 1 - std::exp(-steps / kSmoothingSteps); }
+
+void LossWatch::Take(double loss, double steps, bool is_signed) {
+  is_signed_ = is_signed;
   const double rise = knows() ? loss - usual_ : 0;
   rising_ = rise > room() / 3;
   if (rise > room() || (high() && rising_)) {
@@ -34,7 +38,7 @@ void LossWatch::Take(double loss, double steps) {
 bool LossWatch::knows() const { return steps_ >= kLeastSteps && losses_ >= kLeastLosses; }
 
 double LossWatch::room() const {
-  return std::max(kLeastRise * std::abs(usual_), kTimesJitter * jitter_);
+  return std::max(kLeastRise * std::abs(usual_), kTimesJitter * (is_signed_ ? swing_ : jitter_));
 }
 
 void LossWatch::Learn(double loss, double steps) {
@@ -45,8 +49,12 @@ void LossWatch::Learn(double loss, double steps) {
   const auto follow = [&](double& mean, double news, double memory) {
     mean = std::lerp(mean, news, std::max(least_weight, 1 - std::exp(-steps / memory)));
   };
+  // Smoothed over several short versions, a loss moves less between two than it strays in all.
+  const double strays = 1 / std::sqrt(SmoothingWeight(std::max(1.0, steps)));
+  swing_ *= std::exp(-steps / kRisingSteps);
+  if (!rising_) swing_ = std::max(swing_, strays * std::abs(loss - loss_));
   // Only rises count, or the steep fall of a young run would pass for noise.
-  follow(jitter_, 2 * std::max(0.0, loss - std::max(loss_, usual_)), kRisingSteps / 5);
+  follow(jitter_, 2 * strays * std::max(0.0, loss - std::max(loss_, usual_)), kRisingSteps / 5);
   follow(usual_, loss, loss < usual_ ? kFallingSteps : kRisingSteps);
   lowest_ = std::min(lowest_, loss);
 }

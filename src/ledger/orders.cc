@@ -48,6 +48,8 @@ Record RecordOf(const Order& order, const Ledger& ledger) {
       return {IsBarred(order.bar(), ledger.positions())};
     case Order::kEvaluation:
       return {ledger.evaluations().Has(order.evaluation())};
+    case Order::kAcceptLoss:
+      return {ledger.loss_accepted_at() > order.seen()};
     case Order::KIND_NOT_SET:
       break;
   }

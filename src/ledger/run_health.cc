@@ -9,7 +9,6 @@ namespace headwater {
 namespace {
 
 // journal/run-health.md has the reasons for these.
-constexpr double kSmoothingSteps = 10;
 constexpr double kFarSize = 10;
 constexpr std::size_t kLeastSizes = 8;
 // Of a version's tokens. One of two equal regions is a minority too.
@@ -55,6 +54,18 @@ void RunHealth::Take(const proto::Manifest& manifest) {
   }
   for (const VersionNumber version : manifest.released()) watch_at_kept_.erase(version);
   if (!manifest.evaluations().empty()) TakeEvaluations(manifest);
+  if (!manifest.accepts_loss()) return;
+  accepted_at_ = manifest.index();
+  AcceptLoss();
+}
+
+void RunHealth::AcceptLoss() {
+  watch_ = {};
+  for (auto& [id, region] : regions_) {
+    region.watch = {};
+    region.far = false;
+    if (region.vitals.loss) region.accepted = region.MainLoss();
+  }
 }
 
 void RunHealth::TakeEvaluations(const proto::Manifest& manifest) {
@@ -63,6 +74,29 @@ void RunHealth::TakeEvaluations(const proto::Manifest& manifest) {
   std::vector<std::uint64_t> kept;
   for (const auto& [version, watch] : watch_at_kept_) kept.push_back(version);
   evaluations_.Thin(kept, is_ancestor);
+
+  // The sites' loss then rose with their data, so its usual level is learnt anew.
+  const Evaluations::Findings found =
+      evaluations_.Judge(is_ancestor, std::bind_front(&RunHealth::WasGood, this));
+  const bool ends_spike = watch_.high() && IsEvaluatedSound(spike_since_, found);
+  if (ends_spike) watch_ = {};
+  for (auto& [id, region] : regions_) {
+    if (ends_spike || (region.watch.high() && IsEvaluatedSound(region.high_since, found))) {
+      region.watch = {};
+      region.far = false;
+    }
+  }
+}
+
+// A ruined version may still beat a much older one. So the same evaluator must have measured one
+// that is no older than the last good version that is kept.
+bool RunHealth::IsEvaluatedSound(VersionNumber since, const Evaluations::Findings& found) const {
+  if (found.marks.empty() || found.worsening) return false;
+  const auto& [version, mark] = *found.marks.rbegin();
+  if (version < since || mark.grade != Evaluations::Findings::Grade::kSteady || !mark.anchor)
+    return false;
+  return std::none_of(watch_at_kept_.upper_bound(*mark.anchor), watch_at_kept_.end(),
+                      [&](const auto& kept) { return kept.first < since && WasGood(kept.first); });
 }
 
 void RunHealth::TakeVersion(const proto::Manifest& manifest) {
@@ -71,11 +105,11 @@ void RunHealth::TakeVersion(const proto::Manifest& manifest) {
   for (const proto::Judgement& judgement : manifest.judgements()) {
     if (!judgement.applied() || judgement.tokens() == 0) continue;
     const Vitals news = VitalsOf(judgement);
-    auto& [vitals, outliers, newest, watch, far, reported_from] =
+    auto& [vitals, outliers, newest, watch, far, high_since, accepted, reported_from] =
         regions_[judgement.delta().region()];
     const auto& steps = judgement.tally().steps();
     const double most_steps = steps.empty() ? 1 : static_cast<double>(std::ranges::max(steps));
-    const double weight = newest == 0 ? 1 : 1 - std::exp(-most_steps / kSmoothingSteps);
+    const double weight = newest == 0 ? 1 : SmoothingWeight(most_steps);
     // Tokens a version, since a slow region has a delta in only some.
     const double versions = newest == 0 ? 1 : std::max(1.0, static_cast<double>(version - newest));
     vitals.tokens = std::lerp(vitals.tokens, news.tokens / versions, weight);
@@ -88,7 +122,9 @@ void RunHealth::TakeVersion(const proto::Manifest& manifest) {
     const VersionNumber from =
         judgement.has_trained_from() ? judgement.trained_from() : judgement.base();
     if (!news.loss) continue;
-    watch.Take(vitals.loss.value(), most_steps);
+    is_signed_ = is_signed_ || *news.loss < 0;
+    if (!watch.high()) high_since = version;
+    watch.Take(vitals.loss.value(), most_steps, is_signed_);
     base = std::min(base.value_or(from), from);
     reported_from = from;
     if (judgement.tally().has_reported_from())
@@ -128,15 +164,18 @@ void RunHealth::Judge(double steps, VersionNumber version, VersionNumber base) {
   auto main = losses.begin();
   for (double below = main->second; below < kMinority * reported; below += main->second) ++main;
   if (!watch_.high()) spike_since_ = version;
-  watch_.Take(main->first, steps);
+  watch_.Take(main->first, steps, is_signed_);
 
   const double median = losses[(losses.size() - 1) / 2].first;
   double tokens = 0;
   double doubted = 0;
   bool rising = watch_.rising();
   for (auto& [id, region] : regions_) {
-    region.far = region.vitals.loss &&
-                 (IsFarLoss(region.MainLoss(), median) || (region.watch.high() && !watch_.high()));
+    const double usual = std::max(median, region.accepted.value_or(median));
+    region.far =
+        region.vitals.loss &&
+        ((IsFarLoss(region.MainLoss(), usual) && region.MainLoss() - usual > watch_.room()) ||
+         (region.watch.high() && !watch_.high()));
     tokens += region.vitals.tokens;
     doubted += region.vitals.tokens * region.Doubted();
     rising = rising || region.watch.rising();
@@ -203,7 +242,7 @@ proto::RunHealth RunHealth::Report(const std::map<std::uint64_t, proto::Kept>& k
     if (region.vitals.loss) added.set_loss(static_cast<float>(*region.vitals.loss));
     added.set_size(static_cast<float>(region.vitals.size));
     added.mutable_outliers()->Assign(region.outliers.begin(), region.outliers.end());
-    if (!region.far) continue;
+    if (!region.far || !watch_.knows()) continue;
     added.set_far_loss(static_cast<float>(region.MainLoss()));
     in_doubt = true;
   }

@@ -29,6 +29,8 @@ class RunHealth {
   // What the median site of each other region last claimed.
   [[nodiscard]] std::vector<Throughput> ClaimsBeside(RegionId region) const;
   [[nodiscard]] const Evaluations& evaluations() const { return evaluations_; }
+  // The last entry that accepts the sites' loss. Zero if there is none.
+  [[nodiscard]] std::uint64_t accepted_at() const { return accepted_at_; }
 
  private:
   struct Region {
@@ -36,7 +38,9 @@ class RunHealth {
     std::vector<proto::Outlier> outliers;
     VersionNumber version = 0;  // Of its newest delta.
     LossWatch watch;
-    bool far = false;                 // Above the other regions, or its own past.
+    bool far = false;  // Above the other regions, or its own past.
+    VersionNumber high_since = 0;
+    std::optional<double> accepted;   // Its loss when the operator last called that sound.
     VersionNumber reported_from = 0;  // No site's last loss is from an older version.
 
     // Of most of its work, which may be an outlier's. Requires a loss.
@@ -44,7 +48,7 @@ class RunHealth {
     // The share of its tokens that is not known to be sound.
     [[nodiscard]] double Doubted() const;
 
-    friend HW_FIELDS(Region, a, b, c, d, e, f);
+    friend HW_FIELDS(Region, a, b, c, d, e, f, g, h);
   };
   // Versions that the evidence speaks for.
   struct Stretch {
@@ -62,7 +66,11 @@ class RunHealth {
   };
 
   void TakeVersion(const proto::Manifest& manifest);
+  void AcceptLoss();
   void TakeEvaluations(const proto::Manifest& manifest);
+  // Whether an evaluator has found the versions from there on as good as those before.
+  [[nodiscard]] bool IsEvaluatedSound(VersionNumber since,
+                                      const Evaluations::Findings& found) const;
   // Adds what evaluators say, and the good version if they or the sites doubt the newest.
   void AddVerdict(const std::map<std::uint64_t, proto::Kept>& kept, bool sites_doubt,
                   proto::RunHealth& report) const;
@@ -80,12 +88,14 @@ class RunHealth {
   LossWatch watch_;  // Of the median token's region, so a minority raises no alarm.
   std::map<std::uint64_t, LossWatch> watch_at_kept_;
   VersionNumber spike_since_ = 0;
+  std::uint64_t accepted_at_ = 0;
+  bool is_signed_ = false;  // Some region's loss has been under zero.
   VersionNumber leap_ = 0;  // The last version whose updates were far larger than those before.
   std::vector<Restore> restores_;
   std::vector<Stretch> good_{1};  // The last may still grow.
   Evaluations evaluations_;
 
-  friend HW_FIELDS(RunHealth, a, b, c, d, e, f, g, h, i);
+  friend HW_FIELDS(RunHealth, a, b, c, d, e, f, g, h, i, j, k);
 };
 
 }  // namespace headwater

@@ -88,11 +88,13 @@ std::map<std::size_t, std::vector<std::string>> GroupByBatches(const proto::Pict
 std::string DoubtOf(const proto::Picture& picture) {
   const std::vector<std::string> doubts = Doubts(picture);
   if (doubts.empty()) return "";
-  return fmt::format("{}. {}{}", fmt::join(doubts, "; "),
-                     picture.health().has_worsening()
-                         ? ""
-                         : "The newest versions may be far worse than the sites' loss shows. ",
-                     WayBack(picture.health()));
+  return fmt::format(
+      "{}. {}{}", fmt::join(doubts, "; "),
+      picture.health().has_worsening()
+          ? ""
+          : "The newest versions may be far worse than the sites' loss shows. If the data was "
+            "changed on purpose, `headwater accept-loss DIR` ends this doubt. ",
+      WayBack(picture.health()));
 }
 
 std::vector<Note> HealthNotes(const proto::Picture& picture) {

@@ -22,7 +22,7 @@ using LedgerEntries = std::map<std::uint64_t, std::string>;
 // The ledger is stored, checked and copied in chapters of so many entries, numbered from 0.
 inline constexpr std::uint64_t kChapterEntries = 1024;
 // A snapshot of another form is ignored, and made again from the entries.
-inline constexpr std::uint32_t kSnapshotForm = 9;
+inline constexpr std::uint32_t kSnapshotForm = 10;
 
 // All that follows from the entries up to `index`, which ends a chapter.
 struct LedgerSnapshot {

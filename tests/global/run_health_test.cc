@@ -17,7 +17,7 @@ class RunHealthTest : public testing::Test {
   void Train(int versions, const std::vector<double>& losses) {
     for (int count = 0; count < versions; ++count) {
       proto::Manifest manifest = NextVersion();
-      manifest.set_steps(8);
+      manifest.set_steps(steps);
       for (const double loss : losses) {
         proto::Judgement& judgement = *manifest.add_judgements();
         judgement.mutable_delta()->set_region(manifest.judgements_size());
@@ -29,7 +29,7 @@ class RunHealthTest : public testing::Test {
         if (is_last) judgement.mutable_tally()->set_silent(silent);
         if (is_last && reported_from) judgement.mutable_tally()->set_reported_from(*reported_from);
         judgement.mutable_tally()->set_size(size);
-        judgement.mutable_tally()->add_steps(8);
+        judgement.mutable_tally()->add_steps(steps);
         if (!std::isnan(loss)) judgement.mutable_tally()->set_loss(static_cast<float>(loss));
         if (is_last && !sites.empty()) Write(HealthOf(sites), *judgement.mutable_tally());
       }
@@ -40,6 +40,18 @@ class RunHealthTest : public testing::Test {
       }
       health_.Take(manifest);
     }
+  }
+
+  void AcceptLoss() {
+    proto::Manifest manifest;
+    manifest.set_accepts_loss(true);
+    health_.Take(manifest);
+  }
+
+  void StartOver() {
+    health_ = {};
+    kept_.clear();
+    version_ = 0;
   }
 
   // A closing version has no loss.
@@ -75,12 +87,19 @@ class RunHealthTest : public testing::Test {
   [[nodiscard]] std::size_t snapshot_bytes() const { return Pack(health_.evaluations()).size(); }
   [[nodiscard]] proto::RunHealth report() const { return health_.Report(kept_); }
 
+  [[nodiscard]] bool in_doubt() const {
+    const proto::RunHealth now = report();
+    return now.has_spike() || now.has_worsening() ||
+           std::ranges::any_of(now.regions(), &proto::RunHealth::Region::has_far_loss);
+  }
+
   std::uint64_t last_tokens = 1000;  // These five are of the last region.
   float silent = 0;
   std::optional<std::uint64_t> reported_from;
   std::optional<proto::Outlier> outlier;
   std::vector<Vitals> sites;
   float size = 1;
+  std::uint32_t steps = 8;
 
  private:
   proto::Manifest NextVersion() {
@@ -262,6 +281,55 @@ TEST_F(RunHealthTest, ANoisyFallingLossIsNoSpikeButItsDoublingIs) {
   EXPECT_TRUE(report().has_spike());
 }
 
+// As a policy gradient's is, or a density's likelihood.
+TEST_F(RunHealthTest, ALossNearOrUnderZeroCastsNoDoubtButItsRuinDoes) {
+  std::mt19937 random(1);
+  for (const std::uint32_t each : {1, 2, 8, 40}) {
+    for (const double level : {0.0, 0.1, -0.1, -3.0}) {
+      StartOver();
+      steps = each;
+      std::normal_distribution<double> loss(level, 0.1);
+      int doubts = 0;
+      for (int version = 0; version < 500; ++version) {
+        Train(1, {loss(random), loss(random), loss(random)});
+        doubts += in_doubt() ? 1 : 0;
+      }
+      EXPECT_EQ(doubts, 0) << each << " steps at " << level;
+      Train(20, {level, level + 5, level});
+      EXPECT_TRUE(report().regions(1).has_far_loss()) << each << " steps at " << level;
+      Train(20, {level + 5, level + 5, level + 5});
+      EXPECT_TRUE(report().has_spike()) << each << " steps at " << level;
+    }
+  }
+}
+
+TEST_F(RunHealthTest, HarderDataCastsNoDoubtOnceAnEvaluatorHasSeenItsVersions) {
+  for (const std::vector<double>& harder : {std::vector{2.6, 2.6, 2.6}, {2.0, 2.6, 2.0}}) {
+    StartOver();
+    TrainEvaluated({2, 1.9, 1.8, 1.7});
+    Train(10, harder);
+    Evaluate(40, 1.7, "loss", "late");
+    EXPECT_TRUE(in_doubt());
+    Evaluate(50, 1.65);
+    for (int version = 0; version < 50; ++version, Train(1, harder)) ASSERT_FALSE(in_doubt());
+    Train(10, {4, 4, 4});
+    Evaluate(110, 2.5);
+    EXPECT_TRUE(report().has_spike());
+    EXPECT_EQ(report().good_version(), 50);
+  }
+}
+
+TEST_F(RunHealthTest, ALossThatTheOperatorAcceptsIsUsualAndARiseFromThereIsASpike) {
+  Train(40, {2, 2, 2});
+  Train(10, {2.6, 9, 2.6});
+  ASSERT_TRUE(in_doubt());
+  AcceptLoss();
+  for (int version = 0; version < 45; ++version, Train(1, {2.6, 9, 2.6})) ASSERT_FALSE(in_doubt());
+  Train(5, {4, 9, 4});
+  EXPECT_EQ(report().spike().since(), 96);
+  EXPECT_EQ(report().good_version(), 90);
+}
+
 TEST_F(RunHealthTest, AnEvaluatorFindsARuinThatTheSitesLossHides) {
   TrainEvaluated({3, 2.5, 2.2, 2.21, 2.4});
   EXPECT_FALSE(report().has_worsening() || report().has_good_version());
@@ -317,7 +385,7 @@ TEST_F(RunHealthTest, WhereNoSiteReportsALossEvaluationsAloneNameAVersion) {
 
 TEST_F(RunHealthTest, AnEvaluatorClearsVersionsThatOnlyTheSitesLossesDoubt) {
   TrainEvaluated({3, 2.5, 2.2, 2.1});
-  Train(30, {2, 3, 2});
+  Train(30, {2, 9, 2});
   EXPECT_EQ(report().good_version(), 40);
   Evaluate(70, 2);
   EXPECT_EQ(report().good_version(), 70);

@@ -103,6 +103,23 @@ def test_a_spike_on_all_sites_shows_in_status(run):
     assert "the loss has spiked" in headwater_command("status", run.folder)
 
 
+def test_the_operator_accepts_a_loss_that_rose_on_purpose(run):
+    walkers = [Walker(run, 1, loss=2.0), Walker(run, 2, loss=2.0, region="south")]
+    step_until(lambda: walkers[0].site.version.number > 10, lambda: train(walkers, 40))
+    for each in walkers:
+        each.loss = 2.6
+
+    def has_settled():
+        return all(hub["loss"] == pytest.approx(2.6, abs=0.01) for hub in hubs_of(run))
+
+    step_until(has_settled, lambda: train(walkers, 10))
+    assert "`headwater accept-loss DIR`" in headwater_command("status", run.folder)
+    headwater_command("accept-loss", run.folder)
+    goal = walkers[0].site.version.number + 10
+    step_until(lambda: walkers[0].site.version.number > goal, lambda: train(walkers, 40))
+    assert not hubs_of(run)[0]["cluster"]["in_doubt"]
+
+
 def test_status_doubts_the_versions_once_one_region_is_far_from_the_others(run):
     walkers = [Walker(run, 1, loss=2.0), Walker(run, 2, loss=2.0, region="south")]
     train(walkers, 100)

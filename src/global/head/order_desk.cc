@@ -24,7 +24,7 @@ constexpr std::size_t kMostBytesInReport = 1024;
 
 bool OrderDesk::NeedsVersion(const Order& order) {
   return order.has_pin() || order.has_restore() || order.has_vote() || order.has_bar() ||
-         order.has_evaluation();
+         order.has_evaluation() || order.has_accept_loss();
 }
 
 Result<proto::OrderState> OrderDesk::Submit(const Order& order) {
@@ -53,6 +53,8 @@ Status OrderDesk::Check(const Order& order) {
       return CheckBar(order.bar(), context_.ledger);
     case Order::kEvaluation:
       return CheckEvaluation(order.evaluation(), context_.ledger);
+    case Order::kAcceptLoss:
+      return {};
     case Order::KIND_NOT_SET:
       break;
   }

@@ -51,6 +51,7 @@ void AddDrains(const HubRoster& roster, const Ledger& ledger, proto::Manifest& m
 }
 
 void AddEvaluations(const HubRoster& roster, const Ledger& ledger, proto::Manifest& manifest) {
+  manifest.set_accepts_loss(!OpenOrders(roster, ledger, Order::kAcceptLoss).empty());
   for (const HeardOrder& heard : OpenOrders(roster, ledger, Order::kEvaluation)) {
     const proto::Evaluation& each = heard.order.evaluation();
     if (each.version() < ledger.tip().versions && CheckFigures(each).ok() &&
