@@ -81,10 +81,8 @@ void RunHealth::TakeEvaluations(const proto::Manifest& manifest) {
   const bool ends_spike = watch_.high() && IsEvaluatedSound(spike_since_, found);
   if (ends_spike) watch_ = {};
   for (auto& [id, region] : regions_) {
-    if (ends_spike || (region.watch.high() && IsEvaluatedSound(region.high_since, found))) {
+    if (ends_spike || (region.watch.high() && IsEvaluatedSound(region.high_since, found)))
       region.watch = {};
-      region.far = false;
-    }
   }
 }
 
@@ -172,10 +170,8 @@ void RunHealth::Judge(double steps, VersionNumber version, VersionNumber base) {
   bool rising = watch_.rising();
   for (auto& [id, region] : regions_) {
     const double usual = std::max(median, region.accepted.value_or(median));
-    region.far =
-        region.vitals.loss &&
-        ((IsFarLoss(region.MainLoss(), usual) && region.MainLoss() - usual > watch_.room()) ||
-         (region.watch.high() && !watch_.high()));
+    region.far = region.vitals.loss && IsFarLoss(region.MainLoss(), usual) &&
+                 region.MainLoss() - usual > watch_.room();
     tokens += region.vitals.tokens;
     doubted += region.vitals.tokens * region.Doubted();
     rising = rising || region.watch.rising();
@@ -242,7 +238,8 @@ proto::RunHealth RunHealth::Report(const std::map<std::uint64_t, proto::Kept>& k
     if (region.vitals.loss) added.set_loss(static_cast<float>(*region.vitals.loss));
     added.set_size(static_cast<float>(region.vitals.size));
     added.mutable_outliers()->Assign(region.outliers.begin(), region.outliers.end());
-    if (!region.far || !watch_.knows()) continue;
+    const bool spikes_alone = region.watch.high() && !watch_.high();
+    if (!spikes_alone && !(region.far && watch_.knows())) continue;
     added.set_far_loss(static_cast<float>(region.MainLoss()));
     in_doubt = true;
   }

@@ -38,7 +38,7 @@ class RunHealth {
     std::vector<proto::Outlier> outliers;
     VersionNumber version = 0;  // Of its newest delta.
     LossWatch watch;
-    bool far = false;  // Above the other regions, or its own past.
+    bool far = false;  // Above the other regions.
     VersionNumber high_since = 0;
     std::optional<double> accepted;   // Its loss when the operator last called that sound.
     VersionNumber reported_from = 0;  // No site's last loss is from an older version.
