@@ -13,10 +13,11 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+import numpy.typing as npt
 
 from headwater.data import Data
 from headwater.errors import HeadwaterError
-from headwater.samples.register import Register
+from headwater.samples.register import Numbers, Register
 from headwater.samples.supply import Iteration, Out, Part, Supply
 from headwater.samples.tickets import LINE, Stubs
 
@@ -28,15 +29,18 @@ PAUSE_FOR_EACH_EMPTY_S = 0.01
 LONGEST_PAUSE_S = 0.25
 MOST_EMPTY = 1000
 
-Line = int  # A row's number among all that the stream has read.
+Line = int  # Stands for a row. Its high bits number the file, and the others count that one's rows.
+ROW_BITS = 34
 
 
 @dataclass(eq=False)
 class File:
+    number: int
     handle: int
     index: int
     place: int
     reader: Iterator[Any]
+    rows_read: int = 0
     untrained: int = 0  # Rows that have been read. Until the file's end, one is read ahead.
     has_failed: bool = False  # Steps won't hold all of its rows.
 
@@ -64,11 +68,9 @@ class Files(Supply):
         self._empty = 0  # Files in a row.
 
     def _open(self) -> None:
-        self._files: list[File] = []  # The library has yet to hear of their end.
+        self._files: dict[int, File] = {}  # By number. The library has yet to hear of their end.
         self._planned: list[File] = []  # They end with the step that is under way.
-        # These two have the lines that were read, and that no step holds.
-        self._rows: dict[Line, Any] = {}
-        self._file_of: dict[Line, File] = {}
+        self._rows: dict[Line, Any] = {}  # Those that were read, and that no step holds.
         self._fronts: deque[Line] = deque()  # The next of each open file.
         self._ready: dict[Line, None] = {}  # In the order in which they come.
         self._skipped: list[list[Line]] = []  # They come after the next step.
@@ -100,15 +102,13 @@ class Files(Supply):
 
     def before_plan(self, stubs: Stubs) -> None:
         with self._lock:
-            lines = {*stubs[:, LINE].tolist()}
-            self._plan(Counter(map(self._file_of.get, lines)))
+            self._plan(self._count(stubs[self._are_untrained(stubs), LINE]))
 
     def skip(self, stubs: Stubs) -> None:
         """A file that the library has been told ends comes again."""
         for file in self._planned:
             self._drop_lines(file)
-            self._files.remove(file)
-            self._give_back(file.handle)
+            self._give_back(self._files.pop(file.number).handle)
         self._planned = []
         super().skip(stubs)
 
@@ -121,7 +121,7 @@ class Files(Supply):
                 self._retry_skipped()
             elif fronts:
                 ready[line := fronts.popleft()] = None
-                if not self._read_on(self._file_of[line]):
+                if not self._read_on(self._files[line >> ROW_BITS]):
                     self._open_files()  # Before the step, so the library knows whether more follow.
             else:
                 break
@@ -135,14 +135,30 @@ class Files(Supply):
         self.has_run_out = not lines
         fills = [*itertools.islice(itertools.cycle(lines), max(0, self._fewest_rows - len(lines)))]
         rows = [*map(self._rows.get, lines), *(copy(self._rows[each]) for each in fills)]
-        files = [self._file_of[each] for each in lines + fills]
-        columns = [each.index for each in files], [each.place for each in files], lines + fills
-        return rows, self._hand_out(0, np.array(columns, np.int64).T, iteration)
+        samples = np.zeros((len(rows), 3), np.int64)
+        samples[:, 2] = lines + fills
+        numbers, positions = np.unique(samples[:, 2] >> ROW_BITS, return_inverse=True)
+        files = [(self._files[at].index, self._files[at].place) for at in numbers.tolist()]
+        samples[:, :2] = np.array(files, np.int64).reshape(-1, 2)[positions]
+        return rows, self._hand_out(0, samples, iteration)
 
-    def _plan(self, counts: Counter[File | None]) -> None:
+    def _are_untrained(self, stubs: Stubs) -> npt.NDArray[np.bool_]:
+        """A row that is there several times is so only once."""
+        lines, firsts = np.unique(stubs[:, LINE], return_index=True)
+        found = np.zeros(len(stubs), bool)
+        found[firsts] = np.fromiter(map(self._rows.__contains__, lines.tolist()), bool)
+        return found
+
+    def _count(self, lines: Numbers) -> dict[File, int]:
+        numbers, counts = np.unique(lines >> ROW_BITS, return_counts=True)
+        return dict(
+            zip(map(self._files.__getitem__, numbers.tolist()), counts.tolist(), strict=True)
+        )
+
+    def _plan(self, counts: dict[File, int]) -> None:
         """For a step with so many rows of each file."""
         for file, count in counts.items():
-            if file and file not in self._planned:
+            if file not in self._planned:
                 ends = count == file.untrained and not file.has_failed
                 self._planned += [file] * ends
                 if self._sampler:
@@ -150,20 +166,17 @@ class Files(Supply):
                     self._sampler.use(file.handle if ends else 0)
 
     def _use(self, stubs: Stubs) -> None:
-        lines = stubs[:, LINE].tolist()
-        files = [self._file_of.pop(each, None) for each in lines]
-        self._plan(counts := Counter(files))
+        lines = stubs[is_new := self._are_untrained(stubs), LINE]
+        self._plan(counts := self._count(lines))
         for file, count in counts.items():
-            if file:
-                file.untrained -= count
-        for line in lines:
-            self._rows.pop(line, None)
-        if None in counts:  # A step holds them already.
-            again = stubs[[each is None for each in files]]
-            while len(again):  # A file is listed as often as any of its rows is repeated.
-                self.doubt(again)
-                again = np.delete(again, np.unique(again[:, LINE], return_index=True)[1], axis=0)
-        self._files = [each for each in self._files if each not in self._planned]
+            file.untrained -= count
+        deque(map(self._rows.pop, lines.tolist()), 0)
+        again = stubs[~is_new]
+        while len(again):  # A file is listed as often as any of its rows is repeated.
+            self.doubt(again)
+            again = np.delete(again, np.unique(again[:, LINE], return_index=True)[1], axis=0)
+        for file in self._planned:
+            del self._files[file.number]
         self._planned = []
         self._retry_skipped()
 
@@ -178,7 +191,7 @@ class Files(Supply):
         self._skips.update(lines)
         for line in lines:
             if self._skips[line] >= (MOST_TRIES if self.register.steps else MOST_SKIPS):
-                file = self._file_of.pop(line)
+                file = self._files[line >> ROW_BITS]
                 file.untrained, file.has_failed = file.untrained - 1, True
                 del self._rows[line]
 
@@ -201,14 +214,13 @@ class Files(Supply):
         """Open files stay."""
 
     def _drop_lines(self, file: File) -> None:
-        for line in [line for line, its in self._file_of.items() if its is file]:
-            del self._rows[line], self._file_of[line]
+        self._rows = {x: row for x, row in self._rows.items() if x >> ROW_BITS != file.number}
         self._fronts = deque(line for line in self._fronts if line in self._rows)
         self._put_first([])
         file.untrained = 0
 
     def _end_barred_files(self) -> None:
-        if not (files := [self._file_of[line] for line in self._fronts]):
+        if not (files := [self._files[line >> ROW_BITS] for line in self._fronts]):
             return
         own = [bool(self._sampler and self._sampler.is_barred(each.handle)) for each in files]
         for file in itertools.compress(files, self._from_first_rank(np.array(own, np.int64))):
@@ -219,9 +231,10 @@ class Files(Supply):
         self._pass_over_failed()
         while len(self._fronts) < self._at_once and (drawn := self._draw(may_wait=False)).handle:
             index, place = drawn.samples[0].tolist()
-            self._files.append(
-                file := File(drawn.handle, index, place, _rows_of(self._read, index))
+            file = File(
+                next(self._numbers), drawn.handle, index, place, _rows_of(self._read, index)
             )
+            self._files[file.number] = file
             self.register.holding.add(self)
             self._empty = 0 if self._read_on(file) else self._empty + 1
             if self._empty:
@@ -241,15 +254,17 @@ class Files(Supply):
         except BaseException:  # It ends the reader too.
             file.has_failed = True
             raise
-        self._fronts.append(line := next(self._numbers))
-        self._rows[line], self._file_of[line] = row, file
+        self._fronts.append(line := file.number << ROW_BITS | file.rows_read)
+        self._rows[line] = row
+        file.rows_read += 1
         file.untrained += 1
         return True
 
     def _pass_over_failed(self) -> None:
-        for file in [each for each in self._files if each.has_failed and not each.untrained]:
-            self._files.remove(file)
-            self._give_back(file.handle, is_try=True)
+        for file in [
+            each for each in self._files.values() if each.has_failed and not each.untrained
+        ]:
+            self._give_back(self._files.pop(file.number).handle, is_try=True)
 
 
 def _rows_of(read: Callable[[int], Iterable[Any]], index: int) -> Iterator[Any]:

@@ -6,7 +6,7 @@ from typing import Generic
 from headwater.errors import HeadwaterError
 from headwater.samples.files import Files
 from headwater.samples.supply import Supply
-from headwater.samples.tickets import INDEX, Row, Rows, indices_of, stubs_in
+from headwater.samples.tickets import INDEX, Row, Rows, Stubs, indices_of, stubs_in
 
 
 class Sampler:
@@ -46,10 +46,14 @@ class Batches(Sampler):
     """Lists of indices, from `Site.batches`. Each index is its own ticket."""
 
     def __iter__(self) -> Iterator[list[int]]:
+        return (indices_of(each[:, INDEX].tolist(), each) for each in self.stubs())
+
+    def stubs(self) -> Iterator[Stubs]:
+        """An iteration for a reader that keeps the tickets apart."""
         supply, iteration = self._supply, self._supply.begin_iteration()
         try:
             while len(own := supply.take(iteration)[supply.own]):
-                yield indices_of(own[:, INDEX].tolist(), own)
+                yield own
         finally:
             iteration.is_dropped = True
 

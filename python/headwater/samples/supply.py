@@ -30,7 +30,7 @@ from headwater.samples.tickets import (
     SUPPLY,
     WIDTH,
     Stubs,
-    groups_of,
+    batches_of,
 )
 
 Part = tuple[int, int]  # Of a site's batch: which one, and of how many.
@@ -178,7 +178,7 @@ class Supply:
     def whole_batches(self, own: Stubs) -> dict[int, Stubs] | None:
         """The site's batches, if these are this rank's whole part of each."""
         found = {}
-        for batch, stubs in groups_of(own, BATCH):
+        for batch, stubs in batches_of(own):
             out = self._out.get(batch)
             if not (out and np.array_equal(out.stubs[self.own, SERIAL], stubs[:, SERIAL])):
                 return None
@@ -246,10 +246,13 @@ class Supply:
     def _has_work(self) -> bool:
         return bool(self._out)
 
-    def _find(self, stubs: Stubs) -> list[tuple[Out, Numbers]]:
+    def _find(self, stubs: Stubs) -> list[tuple[Out, Numbers | slice]]:
         """The batches that are still out, with the positions of these in each."""
-        groups = groups_of(stubs, BATCH)
-        return [(self._out[at], own[:, SERIAL] - at) for at, own in groups if at in self._out]
+        found = [(self._out[at], own) for at, own in batches_of(stubs) if at in self._out]
+        return [
+            (out, slice(None) if len(own) == len(out.stubs) else own[:, SERIAL] - out.number)
+            for out, own in found
+        ]
 
     def _hand_out(self, handle: int, samples: Numbers, iteration: Iteration | None) -> Stubs:
         """`samples` has a stub's last columns."""
@@ -290,7 +293,7 @@ class Supply:
         return {*outs} if all(out in left or out.is_overtaken for out in outs) else left
 
     def _use(self, stubs: Stubs) -> None:
-        for batch, own in groups_of(stubs, BATCH):
+        for batch, own in batches_of(stubs):
             if self._sampler:
                 handle = out.handle if (out := self._out.get(batch)) else 0
                 self._sampler.use_samples(handle, own[:, INDEX:LINE])

@@ -6,7 +6,6 @@ framework moves it to a device.
 
 from collections.abc import Iterable
 from contextlib import suppress
-from operator import attrgetter
 from typing import Any, TypeVar
 
 import numpy as np
@@ -47,14 +46,25 @@ class Ticket:
         return Ticket(self.stubs[which].reshape(-1, WIDTH))
 
 
+class Book(dict[int, bytes]):
+    """A batch's stubs, by their indices. It fills itself only if the loop takes the batch apart."""
+
+    def __init__(self, numbers: list[int], stubs: Stubs) -> None:
+        self.numbers, self.stubs = numbers, stubs
+
+    def __missing__(self, number: int) -> bytes:
+        self.update(found := dict(zip(self.numbers, _bytes_of(self.stubs), strict=True)))
+        return found[number]
+
+
 class Index(int):
     """A sample's index, which is also its ticket. It stays so if an offset is added."""
 
-    stub: bytes
+    book: dict[int, bytes]
 
     def __add__(self, offset: Any) -> Any:
         found = int(self) + offset
-        return _native.with_stubs(Index, [found], [self.stub])[0] if type(offset) is int else found
+        return _lone_index(found, self.book[self]) if type(offset) is int else found
 
     __radd__ = __add__
 
@@ -68,8 +78,18 @@ class Rows(list[Row]):
 
 
 def indices_of(numbers: list[int], stubs: Stubs) -> list[int]:
-    whole = np.ascontiguousarray(stubs).view(f"V{WIDTH * stubs.itemsize}")
-    return _native.with_stubs(Index, numbers, whole.ravel().tolist())
+    if len({*numbers}) < len(numbers):  # A small set's batch may have a sample of several passes.
+        return [*map(_lone_index, numbers, _bytes_of(stubs))]
+    return _native.with_attributes(Index, numbers, {"book": Book(numbers, stubs)})
+
+
+def _lone_index(number: int, stub: bytes) -> Any:
+    return _native.with_attributes(Index, [number], {"book": {number: stub}})[0]
+
+
+def _bytes_of(stubs: Stubs) -> list[bytes]:
+    rows: list[bytes] = np.ascontiguousarray(stubs).view(f"V{8 * WIDTH}").ravel().tolist()
+    return rows
 
 
 def stubs_in(thing: object) -> Stubs:
@@ -89,9 +109,13 @@ def stubs_in(thing: object) -> Stubs:
             f"{thing!r:.40} is no ticket. Give a batch as site.batches or site.stream gave it, a "
             "ticket of headwater.loader, or a list of those"
         )
+    books = [getattr(each, "book", None) for each in (*thing[:1], *thing[-1:])]
+    if books and isinstance(book := books[0], Book) and book is books[1] and book.numbers == thing:
+        return book.stubs
     with suppress(AttributeError):
-        return np.frombuffer(b"".join(map(attrgetter("stub"), thing)), np.int64).reshape(-1, WIDTH)
-    return np.concatenate([stubs_in(each) for each in thing])
+        found = b"".join([each.book[each] for each in thing])
+        return np.frombuffer(found, np.int64).reshape(-1, WIDTH)
+    return stubs_in(thing[0]) if len(thing) == 1 else np.concatenate([*map(stubs_in, thing)])
 
 
 def groups_of(stubs: Stubs, column: int) -> list[tuple[int, Stubs]]:
@@ -105,8 +129,14 @@ def groups_of(stubs: Stubs, column: int) -> list[tuple[int, Stubs]]:
     return [*zip(values.tolist(), np.split(stubs, firsts[1:]), strict=True)]
 
 
+def batches_of(stubs: Stubs) -> list[tuple[int, Stubs]]:
+    """For the result of `distinct`."""
+    is_one = len(stubs) and stubs[0, BATCH] == stubs[-1, BATCH]
+    return [(int(stubs[0, BATCH]), stubs)] if is_one else groups_of(stubs, BATCH)
+
+
 def distinct(stubs: Stubs) -> Stubs:
     """For those of one supply. They come in the order in which they were handed out."""
-    if (np.diff(stubs[:, SERIAL]) > 0).all():
+    if (stubs[1:, SERIAL] > stubs[:-1, SERIAL]).all():
         return stubs
     return stubs[np.unique(stubs[:, SERIAL], return_index=True)[1]]

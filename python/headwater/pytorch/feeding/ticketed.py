@@ -6,6 +6,7 @@ from typing import Any
 from torch.utils.data import DataLoader, default_collate
 
 from headwater.errors import HeadwaterError
+from headwater.samples.samplers import Batches
 from headwater.samples.tickets import INDEX, Rows, Ticket, stubs_in
 
 
@@ -40,6 +41,8 @@ class Orders:
         self._batches: Any = batches
 
     def __iter__(self) -> Iterator[Rows[int]]:
+        if type(self._batches) is Batches:
+            return (Rows(each[:, INDEX].tolist(), each) for each in self._batches.stubs())
         return (Rows(map(int, each), stubs_in([*each])) for each in self._batches)
 
     def __len__(self) -> int:
