@@ -63,6 +63,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [data-leases](data-leases.md) | Handing out samples, with the ledger as the only judge |
 | [yielding-leases](yielding-leases.md) | Who gets the last places of a pass |
 | [data-loaders](data-loaders.md) | Knowing which step trains a batch, in loops that we don't write |
+| [tickets](tickets.md) | A step names its batches, so that no loop loses a sample |
 | [trained-samples](trained-samples.md) | Doubted batches, parts of files and failed samples, in place of guesses |
 
 ## Between regions

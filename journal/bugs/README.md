@@ -4,7 +4,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 [The known issues](../../README.md#known-issues) list those that are open.
 
 - [With Accelerate and DeepSpeed, a schedule ran once for each rank](accelerate-deepspeed-schedule-runs-fast.md)
-- [Under Accelerate, a loader that drew on two sets trained a batch twice at each break, with no record (partly open)](accelerate-holds-one-batch-in-all.md)
+- [Under Accelerate, a loader that drew on two sets trained a batch twice at each break, with no record](accelerate-holds-one-batch-in-all.md)
 - [Accelerate read a stream ahead unnoticed](accelerate-reads-a-stream-ahead.md)
 - [The counter of acknowledged tokens fell while a hub recovered](acknowledged-tokens-start-again.md)
 - [A machine that was never formatted admits no site after a reboot in a cut (open)](added-region-keeps-no-note.md)
@@ -19,7 +19,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A backup held the cluster file of the machine that made it](backup-takes-a-stale-cluster-file.md)
 - [A backup took the model's files from the command's own folder](backup-trusts-its-own-folder.md)
 - [One bad handshake ended a running site](bad-handshake-ends-site.md)
-- [A site exits with 1 if its last update is the last try of a bad sample (open)](bad-last-sample-fails-the-site.md)
+- [A site exits with 1 if its last update is the last try of a bad sample](bad-last-sample-fails-the-site.md)
 - [An Offer that the hub called a violation was made again for ever](bad-offer-is-retried-for-ever.md)
 - [A bar didn't end a file that a site had open](bar-misses-an-open-file.md)
 - [Samples that were barred by index could count as skipped, against the manual](barred-samples-count-as-skipped.md)
@@ -31,7 +31,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [With bf16 parameters, weight decay made the weights grow](bf16-decay-grows-weights.md)
 - [A sound site that blended in new data was quarantined](blend-is-taken-for-a-wrong-sign.md)
 - [A stripe that caught up on borrowed budget looked like overspending](borrowed-budget-looks-overspent.md)
-- [A `break` lost a batch if the next step was on another set (partly open)](break-before-another-set.md)
+- [A `break` lost a batch if the next step was on another set](break-before-another-set.md)
 - [Broken sites slow the stand-in (open for corrupt gradients)](broken-sites-slow-the-main-job.md)
 - [A backup to a bucket left the region in bursts (partly open)](bucket-backup-bursts.md)
 - [A buffer that went back to its first infinity was exported with an old value (open for other huge values)](buffer-back-at-infinity.md)
@@ -117,7 +117,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An empty disk cleared an old one of doubt](empty-disk-vouches-for-old.md)
 - [A machine with an empty disk was ready at once](empty-machine-is-ready.md)
 - [One site's empty reads barred good files for all sites, for good](empty-reads-bar-files.md)
-- [A stream's last files come again if the loop has turned to another set (open)](ended-files-come-again.md)
+- [A stream's last files come again if the loop has turned to another set](ended-files-come-again.md)
 - [A stream that had ended passed for one that the loop had left](ended-stream-passes-for-a-left-one.md)
 - [The evaluator joined held-out rows into longer ones](evaluator-glues-rows.md)
 - [A program that trained in a daemon thread crashed at its end](exit-beside-daemon-thread.md)
@@ -175,7 +175,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A spare with no room kept a stripe from the worker that had returned](full-spare-keeps-the-stripe.md)
 - [`status` counted the vote of a hub whose worker's disk was full](full-worker-counts-as-vote.md)
 - [FSDP's gathered weights kept their NaN after a reset in a wait](gathered-weights-outlive-a-reset.md)
-- [With `per_step`, a `give_back` right after a dropped step was ignored (partly open)](give-back-after-a-dropped-step.md)
+- [With `per_step`, a `give_back` right after a dropped step was ignored](give-back-after-a-dropped-step.md)
 - [`give_back` in a loop that accumulates made repeats with no record](give-back-hides-repeats.md)
 - [A decay with another formula ruined the model, and nothing was refused](guessed-decay-ruins-the-run.md)
 - [Guessing loads at NumPy and C++ sites lost honest work (open)](guessed-loads.md)
@@ -242,7 +242,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`backup` and `export` never ended at a hub that was left out for its old cluster file](left-out-hub-hangs-backups.md)
 - [A region that a new run left out kept its power there](left-out-region-keeps-its-power.md)
 - [A new run silently started from an earlier run's weights](leftover-first-weights.md)
-- [Lightning never trains a last batch that is alone in its epoch (open)](lightning-leaves-the-last-batch.md)
+- [Lightning never trains a last batch that is alone in its epoch](lightning-leaves-the-last-batch.md)
 - [With two loaders, Lightning made unrecorded repeats, or left a done batch untrained](lightning-miscounts-two-loaders.md)
 - [A limit that outlasted its peers cut sound work](limit-outlasts-its-peers.md)
 - [A limited site's last steps counted in full (partly open)](limited-site-ends-last.md)
@@ -306,7 +306,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A revoked site trained in a run from a backup](new-run-forgets-revocations.md)
 - [A run from a backup admits the saved state of any run (open)](new-run-takes-any-checkpoint.md)
 - [A site that joined just after a run's first work learned the unit late](new-site-learns-unit-late.md)
-- [A new stream gave rows from the old stream's function (partly open)](new-stream-keeps-old-function.md)
+- [A new stream gave rows from the old stream's function](new-stream-keeps-old-function.md)
 - [A new stream for each short epoch trained the same rows for ever](new-stream-restarts-its-file.md)
 - [A sound newcomer was quarantined for a wrong sign](newcomer-is-taken-for-a-wrong-sign.md)
 - [Going on from a checkpoint with another optimizer was stopped as a search for the rate](next-optimizer-is-taken-for-a-search.md)
@@ -364,7 +364,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A test's paused hub went on by itself](paused-hub-is-woken.md)
 - [Paying out a user's momentum lost applied work](pay-out-loses-work.md)
 - [No alert fired when all pods were pending](pending-pods-raise-no-alert.md)
-- [Each `site.batches(per_step=...)` on several ranks leaked a process group (partly open)](per-step-batches-leak-a-group.md)
+- [Each `site.batches(per_step=...)` on several ranks leaked a process group](per-step-batches-leak-a-group.md)
 - [A version that only a minority could rebuild was never stored](pin-is-never-stored.md)
 - [`pin` said "stored on a majority" of a version that one disk had](pin-is-on-one-disk.md)
 - [A recent version was deleted while its pin was on the way](pin-loses-race.md)
@@ -502,9 +502,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Some schedules didn't go back with the run](schedule-misses-a-rewind.md)
 - [`catch_up` ran a scheduler that stops counting to a rate of zero](scheduler-runs-away.md)
 - [A sealed delta hid an outage from its region's prediction](sealed-delta-hides-an-outage.md)
-- [The search lists sound samples of a zipped set as failed (open)](search-fails-a-sound-sample.md)
+- [The search lists sound samples of a zipped set as failed (open for streams)](search-fails-a-sound-sample.md)
 - [A mixture never ended if a set lost its weight during the search for a bad sample](search-hangs-at-weight-zero.md)
-- [The search for a bad sample may never end in a loop over two zipped sets (open)](search-never-ends-in-zipped-sets.md)
+- [The search for a bad sample may never end in a loop over two zipped sets (open for streams)](search-never-ends-in-zipped-sets.md)
 - [The search for a bad sample hung in a loop with two sets](search-waits-in-another-set.md)
 - [`join` dropped a second DeepSpeed optimizer](second-deepspeed-optimizer-is-dropped.md)
 - [A second `leave` confirmed work that was in no version](second-leave-succeeds.md)
@@ -581,7 +581,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A spike's last good version was deleted while its alert fired](spike-loses-its-good-version.md)
 - [After a restore, a spike named an abandoned version as the last good one](spike-names-an-abandoned-version.md)
 - [A spike named a ruined version as the last good one](spike-names-bad-version.md)
-- [A batch that a sampler splits counts as trained with its first part (open)](split-batch-counts-as-trained.md)
+- [A batch that a sampler splits counts as trained with its first part](split-batch-counts-as-trained.md)
 - [A split inside a striped hub stopped a bare majority](split-hub-stops-versions.md)
 - [Hubs that don't vote and can't reach each other stopped all versions](spokes-stop-versions.md)
 - [A run that a pipeline began lost the names of tied tensors](stages-lose-tied-names.md)
@@ -659,7 +659,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Two exports to one folder both succeeded, and left no model](two-exports-empty-a-folder.md)
 - [A spare that couldn't hear its head ended the work of a region that doesn't vote](two-heads-starve-a-non-voter.md)
 - [Two replicas with spares could choose two histories](two-replicas-fork.md)
-- [Two sites that each read two sets wait for each other (open)](two-sets-deadlock.md)
+- [Two sites that each read two sets wait for each other (open for streams)](two-sets-deadlock.md)
 - [A Trainer with workers crashed on rows of uint16](uint16-rows-crash-a-trainer.md)
 - [A search for the rate, or a write to a few rows, can pass as work (open)](unannounced-changes-pass-as-work.md)
 - [The version that undoes a restore was deleted](undo-is-thinned.md)
@@ -704,7 +704,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [After a warm restart of the learning rate, every update was refused](warm-restart-is-refused.md)
 - [Newcomers that warmed up got the run's first site limited](warm-up-limits-first-site.md)
 - [A site that warmed up while its hub was down was limited (open for a schedule that jumps)](warm-up-outlasts-a-crash.md)
-- [A Lightning job with weight averaging ends in an error (open)](weight-averaging-ends-in-an-error.md)
+- [A Lightning job with weight averaging ends in an error](weight-averaging-ends-in-an-error.md)
 - [A region whose link was widened stayed behind for minutes](widened-link-gets-no-room.md)
 - [`resume` failed at a hub whose worker had lost the WAN](wishes-die-at-a-hub-with-a-cut-stripe.md)
 - [A loader's worker hung when it collected an ended site](worker-collects-a-group.md)

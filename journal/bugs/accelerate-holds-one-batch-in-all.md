@@ -1,4 +1,4 @@
-# Under Accelerate, a loader that drew on two sets trained a batch twice at each break, with no record (partly open)
+# Under Accelerate, a loader that drew on two sets trained a batch twice at each break, with no record
 
 **Found by** an independent test of the clients.
 
@@ -17,3 +17,5 @@ The old rule had hidden that. If the loader's next batch has taken nothing from 
 At the first one's step, that sampler looks like one that joins the two. `test_a_sampler_that_zips_two_sets_has_each_batch_once_after_a_break` is expected to fail.
 
 **Tests.** `test_accelerate_holds_back_only_the_sets_that_its_next_batch_has` and `test_a_batch_that_accelerate_held_stays_untrained_in_an_epoch_of_another_set`. The fix costs nothing.
+
+**Fixed in 0.5.0:** [a step now names its batches](../tickets.md), so the site needn't know what a sampler or Accelerate holds. Those tests pass.

@@ -1,4 +1,4 @@
-# A site exits with 1 if its last update is the last try of a bad sample (open)
+# A site exits with 1 if its last update is the last try of a bad sample
 
 **Found by** an independent test of the clients.
 
@@ -10,3 +10,6 @@ A scheduler that starts a failed site again makes it try that sample again, with
 **Why it is open.** A site whose weights or code have broken down ends in the same way: it gives up on each sample that is left, and its last update is refused. Excusing one would excuse both, and the error is true. No fix was tried.
 
 **Test.** `test_a_site_leaves_well_after_its_last_try_of_a_bad_sample` is expected to fail.
+
+**Fixed in 0.5.0.** `leave` succeeds if the last update held only samples that the search has given up on, and other work of the site was applied. Nothing else is then missing, and the site has warned of each sample.
+The test passes. `test_a_site_none_of_whose_work_was_applied_does_not_leave_well` has the broken site.

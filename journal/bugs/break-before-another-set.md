@@ -1,4 +1,4 @@
-# A `break` lost a batch if the next step was on another set (partly open)
+# A `break` lost a batch if the next step was on another set
 
 **Found by** an independent test of the clients.
 
@@ -32,3 +32,5 @@ The site now sees whether the loader itself has ended: `test_a_sets_last_batch_g
 `test_looks_in_a_row_at_another_set_train_nothing` is expected to fail.
 
 **Cost.** On several ranks, one more small broadcast for each batch while the site has batches of another set.
+
+**Fixed in 0.5.0:** [a step now names its batches](../tickets.md), so a batch that the loop has left is never done. `test_looks_in_a_row_at_another_set_train_nothing` passes.

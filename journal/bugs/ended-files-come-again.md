@@ -1,4 +1,4 @@
-# A stream's last files come again if the loop has turned to another set (open)
+# A stream's last files come again if the loop has turned to another set
 
 **Found by** an independent test of the clients' fixes.
 
@@ -10,3 +10,5 @@ It takes a newest step without a file to mean that none follows.
 **Why it is open.** Keeping those files needs a sure sign that another update comes, and a wrong sign would hang the pass's end. No fix was tried.
 
 **Test.** `Stalls.KnownBugAFileThatHasEndedOutlastsAStepOnAnotherSet` is expected to fail.
+
+**Fixed in 0.5.0.** Any step with tokens since the last seal is that sure sign, since its work must be sent. The test passes, as `Stalls.AFileThatHasEndedOutlastsAStepOnAnotherSet`.

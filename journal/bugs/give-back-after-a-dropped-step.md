@@ -1,4 +1,4 @@
-# With `per_step`, a `give_back` right after a dropped step was ignored (partly open)
+# With `per_step`, a `give_back` right after a dropped step was ignored
 
 **Found by** the drawn test of loops, `test_drawn_loops.py`.
 
@@ -15,3 +15,5 @@ But the site also took a dropped step for a skip, and still ignored the call onc
 The first wants nothing more given back, and the second wants the next batch back. The site takes both for the first, so the second loop's batch counts as trained. A loop that calls `give_back` after every skip of its scaler is safe.
 
 **Test.** `test_with_per_step_the_batch_after_a_dropped_step_can_be_given_back`. Seven of its cases fail without the fix. The two with a queue and an overflow are expected to fail.
+
+**Fixed in 0.5.0:** [a step now names its batches](../tickets.md), and `give_back` takes the batch. All cases of the test pass, now as `test_the_batch_after_a_dropped_step_can_be_given_back`.

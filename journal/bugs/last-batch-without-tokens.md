@@ -11,3 +11,5 @@
 **Test.** `test_a_loop_ends_though_its_last_batch_has_no_tokens`.
 
 **Cost.** The loop ends, but the pass is done only once the operator bars those samples.
+
+**That cost is gone in 0.5.0:** [a step now names its batches](../tickets.md), and one with samples counts at least one token. See `test_a_last_batch_with_no_tokens_is_done_like_any_other`.

@@ -1,4 +1,4 @@
-# Each `site.batches(per_step=...)` on several ranks leaked a process group (partly open)
+# Each `site.batches(per_step=...)` on several ranks leaked a process group
 
 **Found by** an independent test of the clients.
 
@@ -11,3 +11,5 @@
 **What is left.** In one run of CI on a quiet machine, the count of groups changed within six epochs. The cause isn't known. Our guess is that something still referred to the dropped batches, and that their group is used again later.
 
 **Test.** `test_new_batches_for_each_epoch_make_no_more_process_groups`. Its check is unchanged, but counts as an expected failure when it fails. So it would no longer stop a return of the whole leak.
+
+**Fixed in 0.5.0:** `per_step` is gone. With `from_thread`, the ranks keep one group for each set and size, whoever still refers to the old batches. The test can fail again, and passes.

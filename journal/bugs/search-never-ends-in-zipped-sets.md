@@ -1,4 +1,4 @@
-# The search for a bad sample may never end in a loop over two zipped sets (open)
+# The search for a bad sample may never end in a loop over two zipped sets (open for streams)
 
 **Found by** an independent test of [an earlier fix](search-waits-in-another-set.md), before which such loops waited for ever.
 
@@ -21,3 +21,5 @@ If the bad sample is all that one set has left, it rides along with every trial 
 
 **Tests.** `Suspects.KnownBugASearchOutlastsWaitsForTwoSetsInTurn` is expected to fail. It shows the cause, since the endless turning itself depends on timing: two of six drawn loops had it.
 `test_a_bad_sample_fails_none_of_an_endless_set_that_is_zipped_with_it` guards against the fix that was undone.
+
+**Fixed in 0.5.0, but for streams,** [in the same way](../tickets.md#the-search-for-a-bad-sample-in-zipped-sets). `Stock.TheSearchInZippedSetsEndsAndFailsOnlyBadSamples` draws whole loops, in place of the test of the cause.

@@ -1,4 +1,4 @@
-# A batch that a sampler splits counts as trained with its first part (open)
+# A batch that a sampler splits counts as trained with its first part
 
 **Found by** an independent test of the clients.
 
@@ -9,3 +9,5 @@
 **Why it stays.** A sampler that passes a batch on whole makes the same calls, up to that step. A sampler may also map indices, as those for several sets do, so the loader's indices don't tell either. No fix was built.
 
 **Test.** The splitting case of `test_a_sampler_may_join_or_split_the_batches_of_one_set` is expected to fail.
+
+**Fixed in 0.5.0:** [a step now names its batches](../tickets.md), and each index is its own ticket. That case passes.

@@ -13,3 +13,5 @@ The work is still in no version, and its samples aren't done. Any other refusal 
 
 **What is left.** The job ends with 0 though its last steps are lost. They can't be added to a run that is far past them, and an error would only make a scheduler start a finished job again.
 `test_a_trainer_that_ends_well_has_its_last_steps_in_a_version` is expected to fail.
+
+**That is [a limit](../tickets.md#what-stays-a-limit),** and [the manual](../../docs/training/huggingface.md) has it. The test now checks that the receipt says so.

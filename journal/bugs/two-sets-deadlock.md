@@ -1,4 +1,4 @@
-# Two sites that each read two sets wait for each other (open)
+# Two sites that each read two sets wait for each other (open for streams)
 
 **Found by** an independent test of the clients.
 
@@ -15,3 +15,6 @@ That is worse than the wait, so it was undone. Only hubs could see that both sit
 Giving the other set's batch back at each wait would end this sooner. But a loop with a replay would then repeat a batch, or whole files, with nobody waiting for them. That wasn't tried.
 
 **Test.** `test_sites_that_hold_the_last_batches_of_two_sets_do_not_both_wait` is expected to fail.
+
+**Fixed in 0.5.0, but for streams.** After 5 s of waiting, a site gives its other sets' batches back. [Their tickets stay good](../tickets.md), so that repeats a batch only if another site takes it.
+An open file would be repeated in any case, so streams keep theirs, and the test's case with streams is expected to fail.

@@ -23,3 +23,5 @@ What can be seen is now seen: threads, a `DataLoader`'s errors, a resuming `Stat
 `Data(name, size)` states the identity instead.
 
 **Tests.** `test_batches_that_a_loop_passes_over_without_a_word_are_not_done` and `test_large_sets_that_differ_in_one_row_are_two_sets` are expected to fail.
+
+**The silent skip is fixed in 0.5.0:** [a step now names its batches](../tickets.md), and one that no step names comes again. Its test passes.

@@ -16,7 +16,15 @@ import numpy.typing as npt
 from headwater import _native
 from headwater.batches import digest_of
 from headwater.errors import HeadwaterError
-from headwater.samples.tickets import NAME_THEM, NO_STUBS, SUPPLY, Stubs, distinct, groups_of
+from headwater.samples.tickets import (
+    NAME_THEM,
+    NO_STUBS,
+    SERIAL,
+    SUPPLY,
+    Stubs,
+    distinct,
+    groups_of,
+)
 
 Numbers = npt.NDArray[np.int64]
 # Stands for the batches of which a rank has named its whole part.
@@ -65,7 +73,7 @@ class Holder(Protocol):
     @property
     def holds_any(self) -> bool: ...
     def check(self) -> None: ...
-    def whole_batches(self, own: Stubs) -> dict[int, Stubs] | None: ...
+    def whole_batches(self, own: Stubs) -> list[Stubs] | None: ...
     def before_plan(self, stubs: Stubs) -> None: ...
     def use(self, stubs: Stubs, lacks_peers: bool = False) -> None: ...
     def skip(self, stubs: Stubs) -> None: ...
@@ -89,6 +97,7 @@ class Register:
         self._unstepped: Named = {}  # The last that were named, if no step has followed.
         self._own: Named = {}  # A step has trained them, and only this rank knows.
         self._trained: Named = {}  # All ranks know, and the library has yet to count the step.
+        self._wholes: list[Stubs] = []  # The batches that the last mark stands for.
         self._latest = self._last_trained = NO_STUBS  # As the loop gave them.
 
     @property
@@ -160,7 +169,7 @@ class Register:
 
     def mark(self) -> Mark:
         """For the step's vote."""
-        return _mark_of(self._own)
+        return self._mark_of(self._own)
 
     def settle(self, common: Mark | None = None) -> None:
         """On every rank, before the step is counted. `common` is the result of their vote."""
@@ -191,15 +200,21 @@ class Register:
         """None while the ranks are apart."""
         if not (peers := self.host.peers):
             return own
-        if common is None and (common := peers.common_mark(_mark_of(own))) is None:
+        if common is None and (common := peers.common_mark(self._mark_of(own))) is None:
             return None
-        shared = {supply: stubs for supply, stubs in own.items() if supply.is_shared}
+        found = self._wholes
         if common == UNEVEN:
-            found = peers.gather(np.concatenate([NO_STUBS, *shared.values()]))
-        else:
-            wholes = [supply.whole_batches(stubs) or {} for supply, stubs in shared.items()]
-            found = [NO_STUBS, *(stubs for each in wholes for stubs in each.values())]
-        return _joined(own, self._by_supply(np.concatenate(found)))
+            shared = [stubs for supply, stubs in own.items() if supply.is_shared]
+            found = peers.gather(np.concatenate([NO_STUBS, *shared]))
+        return _joined(own, self._by_supply(np.concatenate([NO_STUBS, *found])))
+
+    def _mark_of(self, named: Named) -> Mark:
+        wholes = [x.whole_batches(stubs) for x, stubs in named.items() if x.is_shared]
+        if None in wholes:
+            return UNEVEN
+        self._wholes = [stubs for each in wholes for stubs in each or ()]
+        batches = sorted(each[0, :SERIAL].tobytes() for each in self._wholes)
+        return digest_of(batches) % 2**62 + 1 if batches else NO_BATCH
 
     def _by_supply(self, stubs: Stubs) -> Named:
         named = {}
@@ -208,16 +223,6 @@ class Register:
                 raise HeadwaterError("this ticket is another site's, or its batches were closed")
             named[supply] = distinct(own)
         return named
-
-
-def _mark_of(named: Named) -> Mark:
-    batches = []
-    for supply, stubs in named.items():
-        if supply.is_shared:
-            if (whole := supply.whole_batches(stubs)) is None:
-                return UNEVEN
-            batches += [(supply.number, batch) for batch in whole]
-    return digest_of([repr(sorted(batches)).encode()]) % 2**62 + 1 if batches else NO_BATCH
 
 
 def _joined(some: Named, more: Named) -> Named:

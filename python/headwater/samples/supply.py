@@ -175,14 +175,14 @@ class Supply:
                 "of a step's batches, as in site.training(list_of_batches)"
             )
 
-    def whole_batches(self, own: Stubs) -> dict[int, Stubs] | None:
+    def whole_batches(self, own: Stubs) -> list[Stubs] | None:
         """The site's batches, if these are this rank's whole part of each."""
-        found = {}
+        found = []
         for batch, stubs in batches_of(own):
             out = self._out.get(batch)
             if not (out and np.array_equal(out.stubs[self.own, SERIAL], stubs[:, SERIAL])):
                 return None
-            found[batch] = out.stubs
+            found.append(out.stubs)
         return found
 
     def before_plan(self, stubs: Stubs) -> None:

@@ -109,9 +109,9 @@ def stubs_in(thing: object) -> Stubs:
             f"{thing!r:.40} is no ticket. Give a batch as site.batches or site.stream gave it, a "
             "ticket of headwater.loader, or a list of those"
         )
-    books = [getattr(each, "book", None) for each in (*thing[:1], *thing[-1:])]
-    if books and isinstance(book := books[0], Book) and book is books[1] and book.numbers == thing:
-        return book.stubs
+    first, last = (getattr(thing[at], "book", None) if thing else None for at in (0, -1))
+    if first is last and isinstance(first, Book) and first.numbers == thing:
+        return first.stubs
     with suppress(AttributeError):
         found = b"".join([each.book[each] for each in thing])
         return np.frombuffer(found, np.int64).reshape(-1, WIDTH)

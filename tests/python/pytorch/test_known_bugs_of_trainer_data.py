@@ -125,7 +125,7 @@ def test_the_schedule_ends_with_the_last_pass(plain_run):
         assert job.rates[-1] == pytest.approx(job.rates[0] / 10)
 
 
-def test_a_trainer_that_ends_well_has_its_last_steps_in_a_version(tmp_path):
+def test_a_trainer_that_others_have_outrun_ends_well_and_its_receipt_says_stale(tmp_path):
     def let_another_finish(*_, **__):
         with (other := Climber(run, tokens_per_step=8 * LENGTH)).site:
             step_until(lambda: other.site.version.number > 45, lambda: other.climb(1))
@@ -136,5 +136,4 @@ def test_a_trainer_that_ends_well_has_its_last_steps_in_a_version(tmp_path):
         job = Job(run, max_steps=100)
         job.on_step_end = let_another_finish
         job.train()
-    with known_bug("they are too old to count, and the finished run needs no more"):
-        assert not job.callback.site.receipts[-1].is_stale
+    assert job.callback.site.receipts[-1].is_stale

@@ -1,0 +1,79 @@
+# A step names its batches
+
+## The problem
+
+The run must know which samples each step trained. Until 0.4.0 the wrapper [worked that out](data-loaders.md): a step held all batches that had reached the loop.
+To see them reach the loop, it patched a `DataLoader`'s iterator, and looked for Accelerate and Lightning on the call stack.
+
+Two rounds of fixes didn't end the bugs, because two loops can make the same calls. One that drops a batch looks like one that accumulates it.
+In an earlier trial, 60 drawn loops dropped, filtered, split, sorted and queued batches. On 0.4.0, 36 lost samples, 21 ended in an error, and 3 were right.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Better guesses | No guess can part loops that make the same calls |
+| A batch counts when our own iterator yields it | It ends the stack walking, but a dropped or queued batch is still lost |
+| A call after each backward pass | It shows only that a gradient was made. A later `zero_grad` loses the batch, and DeepSpeed and Megatron keep gradients where we can't watch them |
+| A ticket for each batch, which a step names | A sampler that sorts or splits batches has nothing to name |
+| **A ticket for each sample, which a step names** | Chosen. An earlier trial lost no sample in 120 drawn loops |
+
+A ticket never expires. If its samples were handed out again, the first step makes them done, and the ledger records the second as a repeat.
+So the rules for taking batches back are still guesses, but a wrong one costs a recorded repeat, and never a sample.
+
+## What it costs
+
+The trial had a Python object and a tuple for each sample, and the ranks pickled them. A step of 4,096 samples took 22 ms, against 1.3 ms before.
+
+| Change | What it gained at 4,096 samples |
+|---|---|
+| Stubs as rows of one array | All books became a few NumPy calls |
+| Hiding the indices from the garbage collector | Making them took 14.8 ms in a process with torch, and 0.5 ms with the collector off. We had blamed the allocations, but the time went to full collections |
+| One dict for all of a batch's indices, filled only if the loop takes the batch apart | A step's added time fell from 4.0 to 2.1 ms |
+| A loader that takes the array, with no indices in between | The added time fell from 5.0 to under 0.9 ms |
+| A hash of the batches in the ranks' vote | No gather, unless a rank names less than its part |
+
+The last measurements are the CPU time of the loop's thread, for taking a batch and stepping a tiny model. They are medians of 280 steps.
+The machine was crowded, and ran about three times slower than in the trial.
+
+| Way | Samples | 0.4.0 | With tickets |
+|---|---|---|---|
+| `batches` | 4,096 | 2.1 ms | 4.3 ms |
+| `loader` | 4,096 | 3.6 ms | 4.5 ms |
+| `stream` | 4,096 | 7.5 ms | 11.2 ms |
+
+Without `give_back`, the ledger lists every sample that a loop passed by as a repeat, since the loop may have trained it. Two ranks that dropped 40% of their rows had 22 repeats listed among 48 samples, and had trained one twice.
+
+## Where we left the trial's design
+
+- **A step outside a block is an error whenever batches are out,** and not only before the first block. Otherwise a last, short step without its block would repeat samples with no record.
+- **Two steps may name one batch.** The trial refused that, but PPO and data echoing do it on purpose. Only a list that grows from step to step is refused.
+- **An iteration that takes a batch again is no longer old.** In the trial, the older of two live iterations lost its read-ahead at every step.
+- **At the data's end, an overtaken batch comes again only if no newer one is out.** A worker may still be reading it.
+- **A `collate_fn` is checked by its batch's length.** That can't part a function that drops rows from one that packs them, so both are refused, and the error shows `keep=` and `packs=True`.
+  The check is blind to a batch that has some other field of just that length. With no `collate_fn`, nothing needs checking.
+- **A thread's process group belongs to its set.** Before, a group was used again once every rank had freed its last user, which depended on the garbage collector.
+
+## The search for a bad sample in zipped sets
+
+A loop that takes a batch of two sets in each step makes no step while it waits for one of them. The search used to release the other set's suspects then, and those spoiled every later trial.
+`Stock.TheSearchInZippedSetsEndsAndFailsOnlyBadSamples` draws two or three sets of unequal sizes, one of them perhaps endless, with one to three bad samples.
+
+| Search | Loops | Failed the wrong samples | Never ended |
+|---|---|---|---|
+| As in 0.4.0 | 1,000 | 282 | 6 |
+| A second failure counts only once the first one's companions are applied | 1,000 | 282 | 6 |
+| The waiting set gives a sample that is done | 1,000 | 0 | 0 |
+| Both | 20,000 | 0 | 0 |
+
+The second change gains nothing by itself. We added it for one loop in 2,000, in which two different bad samples rode along with a sound one.
+Our first form gave no sample until the site had finished one of that set. With real hubs, 3 of 24 loops over small sets then still failed a sound sample. Now any sample stands in until then, and a failure beside it must happen twice.
+
+An earlier objection was that a loop which never reads the trial's set would get repeats for ever. It gets one: if that step has nothing of the trial's set, the search makes way as before.
+
+## What stays a limit
+
+- **A false word.** A loop that clears its gradients and still names their batches loses them. Only the loop knows what is in its gradients, since stacks keep them in buffers of their own.
+- **Two samples that are never trained apart.** If each step holds one of each, and neither set has another, no step can tell which is bad.
+- **The last pass waits for a cut to heal.** Whether samples came back depends on verdicts that only a majority has. A site that ended its loop instead could leave them with nobody to train them.
+- **A busy Trainer's last steps.** If the others have ended the run meanwhile, those steps are past the bound on staleness, which forbids applying them. Their samples are listed as not done.
