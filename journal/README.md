@@ -138,6 +138,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [library-contracts-client](library-contracts-client.md) | The wrapper and the export, read against PyTorch and safetensors |
 | [units-and-schedules](units-and-schedules.md) | One unit and one schedule for a run, and different data for its sites |
 | [published-models](published-models.md) | Starting from a published model, and exporting like one |
+| [exact-edits](exact-edits.md) | Finding every write between steps, on a host and on a device |
 | [device](device.md) | Coding and merging on a GPU, and checks that don't wait for it |
 | [split-models](split-models.md) | Tensor, pipeline and expert parallelism, master weights, and a restarted site's data |
 | [saved-names](saved-names.md) | Giving a run the tensors that a model saves, fused and tied ones too |

@@ -44,6 +44,8 @@ The trial has earned its place: torch 2.11's compiler for CPUs drops that cast a
 
 ## Checks that don't wait
 
+Release 0.5.0 [holds nothing up any more](exact-edits.md#a-write-that-shows-late). This is how it was until then.
+
 | Option | Verdict |
 |---|---|
 | Wait once a step, for the sample from before the optimizer | Not built. It is exact, but the device then has only the optimizer queued, so the loop's data loading is no longer hidden |
@@ -89,3 +91,25 @@ So at 1B the aim of 1% needs rounds of at least 4 steps. Merging straight into t
 
 A borrowed H200 was asked for six times in an hour, and later eight more times, and none could be started. So the CUDA path still hasn't run on a GPU, and the goals for its cost and its loss are unmeasured.
 Two changes of this release are therefore tested only with stand-ins. A rate that is a tensor is tested on the meta device, where a read raises. Offloaded parameters are tested with host memory that is marked as a device's.
+
+## Faults that a reading of CUDA's and torch's sources found
+
+An earlier trial read this path against those sources, and reproduced what it could on a CPU. Each fault is ended as a kind.
+
+| Fault | Cure | Test |
+|---|---|---|
+| A merge in a wait for samples overwrote the codes of a merge that the device had held up. The site's weights stayed 0.6 to 2.1 steps off | No merge is held up any more | `test_a_merge_in_a_wait_for_data_leaves_the_site_with_the_runs_weights` |
+| Torch 2.6 and 2.7 can't trace a named tuple's property, and made five graphs of a pass with no warning. That hid that 2.7 drops what a GPU's pass writes to an argument that isn't aligned to 16 bytes | Chunks are multiples of 16 blocks, a compiled pass takes only aligned arguments, and a break in a graph warns | `test_each_chunk_is_sealed_by_one_compiled_graph_with_aligned_arguments` |
+| `report_loss` kept memory that a CUDA graph reuses | A clone | `test_a_reported_loss_may_be_overwritten_before_the_step` |
+| A gradient hook compared samples, which a graph would replay on freed memory | The hook only counts. Nothing is queued during a capture, not even the sample of the inputs | `test_a_captured_pass_holds_no_work_of_the_sites` |
+| A loop that trained on one stream and left on another could seal older weights, or older buffers | Each call waits for an event behind the call before it | `test_a_loop_may_train_on_a_stream_of_its_own_and_leave_on_another` |
+
+With torch 2.7.1 and Inductor's rule for GPUs forced onto a CPU, a seal now compiles as one graph, and both chunks are right, also at an unaligned size.
+The test in CI traces with the real compiler, but builds no kernel.
+
+Remembering only the stream of the last copy would have been less code. But the wait would then record an event on that stream from another thread, which a capture there doesn't allow.
+
+`tests/python/pytorch/stream_order.py` checks the order of streams in every test of `test_device.py`, with vector clocks. It finds the last fault if the wait is taken out, and a test plants two more.
+It sees no collectives, no graphs and no reuse of freed memory.
+
+One fault only costs time, and is left: a step that merges queues a sample's copy behind the update's, which may make the loop wait for 13 to 26 ms at 1B values (calculated).

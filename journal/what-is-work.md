@@ -63,6 +63,8 @@ The price is the one above: a copy of the rank's parameters, and about 9 ms of a
 
 ## Telling a load from an edit
 
+Release 0.5.0 replaced these guesses with [an exact comparison](exact-edits.md).
+
 `load_state_dict` has a hook. Anything else is judged on about 64 values of each tensor: a load is over 1.5 times a
 recent step, and changes most trained tensors, or most of one.
 

@@ -39,10 +39,11 @@ class Operations(TorchDispatchMode):  # type: ignore[no-untyped-call]
         return operation(*given, **named or {})
 
 
-def count_pass(weights: DeviceWeights, plain: Any, updates: object, codes: Blocks) -> None:
+def count_pass(weights: DeviceWeights, plain: Any, _: object, codes: object) -> None:
     counts[plain.__name__] += 1
     counts["pass_calls"] += weights._chunks
-    codes.steps.zero_()
+    if isinstance(codes, Blocks):
+        codes.steps.zero_()
 
 
 def count_copy(bus: Bus, things: Any, into: Any) -> None:

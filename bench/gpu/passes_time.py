@@ -30,7 +30,7 @@ def measure(values: int, dtype: torch.dtype) -> dict[str, object]:
     kept = (model + 0.01 * torch.randn_like(model)).to(dtype)
     remainder = None if dtype == torch.float32 else torch.zeros_like(model)
     zeros = torch.zeros_like(model[:, :1])
-    state = passes.State(model, kept, remainder, None, zeros.bool(), zeros)
+    state = passes.State(model, kept, remainder, None, zeros)
     earlier, update, difference = (Blocks.random(count, bits, device) for bits in (5, 5, 4))
     found: dict[str, object] = {"dtype": str(dtype)}
     found["copy"] = ms_a_billion(values, torch.empty_like(kept).copy_, kept)
@@ -38,6 +38,7 @@ def measure(values: int, dtype: torch.dtype) -> dict[str, object]:
         "seal": (passes.seal, (state, [], update)),
         "seal_behind": (passes.seal, (state, [earlier], update)),
         "merge": (passes.merge, (state, [earlier], difference)),
+        "compare": (passes.compare, (state, kept.clone(), zeros.int().repeat(1, 2))),
     }
     for name, (plain, arguments) in forms.items():
         began = time.monotonic()

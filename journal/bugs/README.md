@@ -208,7 +208,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An integer buffer that jumped up and down was exported stale](jumping-integer-is-exported-stale.md)
 - [A killed backup's upload stayed in the bucket (partly open)](killed-upload-stays.md)
 - [A hub that was behind spent its link on kept versions](laggard-fetches-history.md)
-- [A large edit outside `editing` stops a sound job (open)](large-clip-stops-a-job.md)
+- [A large edit outside `editing` stops a sound job (a true limit)](large-clip-stops-a-job.md)
 - [A hub on a thin link fetched a large entry again and again (partly open)](large-entry-is-fetched-many-times.md)
 - [A large ledger entry was sent again and again on a thin link](large-entry-is-sent-again.md)
 - [A finite float64 buffer above 3.4e38 kept a site out, as "not finite" (partly open)](large-float64-buffer-is-called-nan.md)
@@ -216,7 +216,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An optimizer that scales its own rate gets less weight decay than alone](lars-gets-less-decay.md)
 - [A pass whose last step had no tokens ended in an error](last-batch-without-tokens.md)
 - [An edit after the last step was not sent](last-edit-is-not-sent.md)
-- [An `editing` block put masked weights into the export (partly open)](last-edit-unmasks-the-export.md)
+- [An `editing` block put masked weights into the export](last-edit-unmasks-the-export.md)
 - [The rounding of a leaving site's last update was never sent](last-rounding-is-not-sent.md)
 - [An export lacked the buffers of the last site to leave](last-snapshot-is-left-out.md)
 - [A buffer that was filled late was missing from the export, with no word](late-buffer-is-missing.md)
@@ -441,7 +441,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A write that a version had was sent again, over a newer one](resent-write-erases-newer.md)
 - [After a reset, checkpoints couldn't be saved or loaded](reset-breaks-checkpoints.md)
 - [A reset forgets the unconfirmed writes of earlier updates](reset-forgets-earlier-writes.md)
-- [After a reset, Adam's steps were 11 times too large (partly open)](reset-makes-adams-steps-huge.md)
+- [After a reset, Adam's steps were 11 times too large](reset-makes-adams-steps-huge.md)
 - [A Megatron site that was reset while it waited for samples stayed NaN](reset-while-waiting-keeps-nan.md)
 - [The rest of a huge update ruined the model after a hub's crash](rest-of-huge-update-counts.md)
 - [What a delta left took the share of the next](rest-takes-the-next-share.md)
@@ -488,10 +488,10 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Room for a thin hub to catch up can stretch everyone's period (open)](room-to-catch-up-slows-everyone.md)
 - [One flipped bit let a revoked site back in](rotten-revoked-list-admits.md)
 - [With DeepSpeed's `round_robin_gradients`, the run's tensors were scrambled](round-robin-scrambles-tensors.md)
-- [One large edit of a row went out as work (open)](row-edit-overshoots.md)
+- [One large edit of a row went out as work](row-edit-overshoots.md)
 - [Rows that only one region trains learn slowly (the rule's nature)](rows-of-one-region-learn-slowly.md)
 - [`status` called a ruined version good](ruined-version-is-called-good.md)
-- [SAM's reload of BatchNorm's statistics was taken for a load of weights (partly open)](sam-reload-is-taken-for-a-load.md)
+- [SAM's reload of BatchNorm's statistics was taken for a load of weights](sam-reload-is-taken-for-a-load.md)
 - [A batch sampler that drew on two sets recorded only the last one's samples](sampler-of-two-sets-records-one.md)
 - [A save right after a sparse model's load made that load pass as work](save-hides-a-load.md)
 - [A save that reordered rows in place wasn't noticed](save-that-writes-slices-is-missed.md)
@@ -661,7 +661,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Two replicas with spares could choose two histories](two-replicas-fork.md)
 - [Two sites that each read two sets wait for each other (open for streams)](two-sets-deadlock.md)
 - [A Trainer with workers crashed on rows of uint16](uint16-rows-crash-a-trainer.md)
-- [A search for the rate, or a write to a few rows, can pass as work (open)](unannounced-changes-pass-as-work.md)
+- [A search for the rate, or a write to a few rows, can pass as work (partly a true limit)](unannounced-changes-pass-as-work.md)
 - [The version that undoes a restore was deleted](undo-is-thinned.md)
 - [The version before a restore sometimes never got a digest](undo-version-has-no-digest.md)
 - [With a slow disk in a bare majority, the undo of a restore waited for minutes](undo-waits-for-a-slow-disk.md)

@@ -1,4 +1,4 @@
-# An `editing` block put masked weights into the export (partly open)
+# An `editing` block put masked weights into the export
 
 **Found by** an independent test of [the fixes to last edits](busy-rank-sends-half-an-edit.md), which caused the first case.
 
@@ -16,3 +16,5 @@ Another independent test put the mask itself in the block, and no masked weight 
 **Test.** `test_a_last_edit_lets_no_step_through_a_mask`, whose growing case is expected to fail, and `test_a_mask_is_seen_though_an_edit_always_follows_it`.
 
 **Cost.** Between steps, a byte for each value of a masked tensor, and three more passes over such a tensor in each step. The time was not measured.
+
+**Fixed.** A mask now belongs in the step's `training` block, so the site never reads a masked value's step, and hides nothing. [An undeclared mask is refused](../exact-edits.md). The growing case passes.

@@ -1,4 +1,4 @@
-# After a reset, Adam's steps were 11 times too large (partly open)
+# After a reset, Adam's steps were 11 times too large
 
 **Found by** an independent test of training. One NaN at step 1,200 left an export with a loss of 1.73, where 1.54 was right.
 
@@ -21,3 +21,5 @@ So the script's limit lies within the job's own noise, but the rise is real, and
 Keeping the old moments would take a copy of them. `test_adams_first_step_after_a_reset_has_its_usual_size` is expected to fail.
 
 **Test.** `test_a_ruined_optimizer_steps_like_a_new_one_after_the_reset`. No fused Adam of another package was run. The fix costs nothing.
+
+**Fixed.** The site now [shrinks those steps against its copy](../exact-edits.md#adams-steps-after-a-nan), and leaves the rate alone. The test is `test_adams_first_steps_after_a_reset_have_their_usual_size`.

@@ -1,4 +1,4 @@
-# One large edit of a row went out as work (open)
+# One large edit of a row went out as work
 
 **Found by** an independent test of the clients.
 
@@ -19,3 +19,5 @@ A VQ-VAE that revives dead codes was ended at step 52, and rescaling two rows in
 **Closed in 0.3.0 as [a contract](../contracts.md).** Whatever changes a shared parameter in place is work. The tests that were expected to fail are deleted.
 
 **Open again,** since a rule in the manual is no fix. [A sound loop looks the same](../contracts.md#what-cant-be-known). Expected to fail: `test_new_values_for_one_row_are_named_and_not_sent`.
+
+**Fixed** by [an exact comparison](../exact-edits.md). The honest loops now declare their edits. The test is `test_an_undeclared_write_is_named_and_undone_before_any_damage`.

@@ -1,4 +1,4 @@
-# SAM's reload of BatchNorm's statistics was taken for a load of weights (partly open)
+# SAM's reload of BatchNorm's statistics was taken for a load of weights
 
 **Found by** an independent test of the clients, which once saw 2 of 60 steps dropped. A developer then made it certain.
 
@@ -12,3 +12,5 @@ The first fix allowed for fp32's rounding instead, and an independent test of it
 **What is left.** In bf16, the rounding of SAM's way back can itself pass for a load before a new run's first step, with no reload at all. That case of the test is expected to fail.
 
 **Test.** `test_buffers_may_be_loaded_while_sam_has_moved_the_weights_away`.
+
+**Fixed.** [The comparison](../exact-edits.md#rounding) knows each type's rounding, and undoes it. All cases of the test pass.

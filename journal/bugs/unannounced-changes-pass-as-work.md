@@ -1,4 +1,4 @@
-# A search for the rate, or a write to a few rows, can pass as work (open)
+# A search for the rate, or a write to a few rows, can pass as work (partly a true limit)
 
 **Found by** independent trials of training code.
 
@@ -31,3 +31,5 @@ Expected to fail: `test_a_linear_search_for_the_learning_rate_never_moves_the_ru
 **Closed in 0.3.0 as [a contract](../contracts.md).** Whatever changes a shared parameter in place is work. The guards against searches and against loads of a few rows are deleted, with their tests. The tests that were expected to fail are deleted.
 
 **Open again,** since a rule in the manual is no fix. [A sound loop looks the same](../contracts.md#what-cant-be-known). Expected to fail: `test_a_linear_search_for_the_learning_rate_never_moves_the_run` and `test_a_load_of_a_few_rows_through_data_never_moves_the_run`.
+
+**Ended.** [An exact comparison](../exact-edits.md) finds any write to a few rows. A search for the rate is [a true limit](../exact-edits.md#true-limits), which the manual states.

@@ -14,8 +14,9 @@
 #include <cstdlib>
 
 #include "base/dtypes.h"
+#include "client/site/difference.h"
 #include "client/site/peers.h"
-#include "edits.h"
+#include "client/site/sample.h"
 #include "event_queue.h"
 #include "gil.h"
 #include "headwater/site.h"
@@ -47,6 +48,20 @@ DType TypeNamed(const std::string& name) {
 TensorKind KindNamed(const std::string& name) {
   constexpr std::array<std::string_view, 4> kKinds{"by shape", "plain", "matrix", "stack"};
   return static_cast<TensorKind>(std::ranges::find(kKinds, name) - kKinds.begin());
+}
+
+std::tuple<int, std::uint64_t, double> CompareBytes(const Array& live, const Array& kept,
+                                                    const std::string& type, float margin,
+                                                    bool may_shrink) {
+  if (live.nbytes() != kept.nbytes()) {
+    Raise({ErrorCode::kInvalid, "a parameter was resized after joining"});
+  }
+  const auto bytes = [](const Array& array) {
+    return std::span(static_cast<const std::byte*>(array.data()), array.nbytes());
+  };
+  const GilRelease release;
+  const Difference found = Compare(TypeNamed(type), bytes(live), bytes(kept), {margin, may_shrink});
+  return {static_cast<int>(found.most), found.moved, found.squares};
 }
 
 class PythonSite {
@@ -277,7 +292,6 @@ NB_MODULE(_native, module) {
   PythonSampler::Bind(module, Raise);
   BindTraining(site);
   BindState(site);
-  BindEdits(module, Raise);
   BindReading(module);
   nb::class_<Fingerprinter>(module, "Fingerprinter")
       .def(nb::init<std::uint64_t, double>())
@@ -289,6 +303,8 @@ NB_MODULE(_native, module) {
       .def("fingerprint", &Fingerprinter::fingerprint);
   module.def("fail_at_exit", FailAtExit);
   module.def("obey_sigterm_only_from", ObeySigtermOnlyFrom);
+  module.def("sample_stride", SampleStride);
+  module.def("compare", CompareBytes);
   module.def("code_blocks", CodeBlocks);
   module.def("holder_of", [](const std::string& credentials) {
     const Identity holder = WithoutGil([&] { return TlsContext::Load(credentials); })->identity();

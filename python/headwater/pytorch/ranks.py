@@ -10,7 +10,6 @@ import torch.distributed as dist
 from torch.distributed import distributed_c10d
 
 from headwater.errors import HeadwaterError
-from headwater.pytorch.steps.edits import Change, Echo
 from headwater.records import Plan
 from headwater.samples.register import NO_BATCH, UNEVEN, Broadcast, Mark, Numbers
 
@@ -28,10 +27,8 @@ class Vote(NamedTuple):
     """What a rank wants of a step, or what all have agreed on."""
 
     plan: Plan
-    change: Change
-    echo: Echo
+    change: int  # Of steps/edits.py.
     frozen_changed: bool
-    trust_breached: bool
     has_trained: bool
     tokens: int = 0
     mark: Mark = NO_BATCH
@@ -96,9 +93,6 @@ class Ranks:
     def most(self, number: int) -> int:
         return (self._maxima(number) or [number])[0]
 
-    def any_has(self, *flags: bool) -> list[bool]:
-        return [bool(each) for each in self._maxima(*flags) or flags]
-
     def common_mark(self, mark: Mark) -> Mark | None:
         """None while the ranks are apart."""
         found = self._maxima(mark, -mark)
@@ -112,12 +106,12 @@ class Ranks:
         agreed = self._maxima(*wishes, *vote[1:], -vote.mark)
         if agreed is None:
             return None
-        model, no_seal, refused, change, echo, *flags, tokens, most, minus_least = agreed
+        model, no_seal, refused, change, *flags, tokens, most, minus_least = agreed
         plan = Plan(model != LACKS_MODEL, not no_seal, refused)
         self._unmerged_steps = self._unmerged_steps + 1 if vote.plan.merge > plan.merge else 0
-        frozen_changed, trust_breached, has_trained = map(bool, flags)
+        frozen_changed, has_trained = map(bool, flags)
         mark = _common(most, minus_least)
-        return Vote(plan, change, echo, frozen_changed, trust_breached, has_trained, tokens, mark)
+        return Vote(plan, change, frozen_changed, has_trained, tokens, mark)
 
     def step_out(self) -> None:
         """Answers the others' next vote in advance, with word that no more will come."""

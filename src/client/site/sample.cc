@@ -13,6 +13,11 @@ namespace {
 // No round number, so that a stride is no round part of its tensor.
 constexpr double kPlacesPerTensor = 64 + std::numbers::pi / 4;
 
+// Unlike ==, it finds a NaN the same as itself.
+bool IsSame(double left, double right) {
+  return std::bit_cast<std::uint64_t>(left) == std::bit_cast<std::uint64_t>(right);
+}
+
 }  // namespace
 
 std::uint64_t SampleStride(std::uint64_t count) {
@@ -22,20 +27,12 @@ std::uint64_t SampleStride(std::uint64_t count) {
   return stride;
 }
 
-bool IsSame(double left, double right) {
-  return std::bit_cast<std::uint64_t>(left) == std::bit_cast<std::uint64_t>(right);
-}
-
 double Distance(std::span<const double> left, std::span<const double> right) {
   double squares = 0;
   for (std::size_t at = 0; at < left.size(); ++at) {
     if (!IsSame(left[at], right[at])) squares += (left[at] - right[at]) * (left[at] - right[at]);
   }
   return std::isnan(squares) ? std::numeric_limits<double>::infinity() : std::sqrt(squares);
-}
-
-double Norm(std::span<const double> values) {
-  return std::sqrt(std::inner_product(values.begin(), values.end(), values.begin(), 0.0));
 }
 
 }  // namespace headwater

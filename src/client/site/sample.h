@@ -15,10 +15,7 @@ using Sample = std::vector<double>;
 // usual widths, or with the period of a regular mask.
 std::uint64_t SampleStride(std::uint64_t count);
 
-// Unlike ==, it finds a NaN the same as itself.
-bool IsSame(double left, double right);
 // Infinite if a place that differs isn't finite.
 double Distance(std::span<const double> left, std::span<const double> right);
-double Norm(std::span<const double> values);
 
 }  // namespace headwater

@@ -17,7 +17,10 @@ from headwater.pytorch.steps.memory import Memory
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
-TRACED = {DeviceWeights: ["seal", "reset"], Memory: ["pull", "push", "take", "hand_over"]}
+TRACED = {
+    DeviceWeights: ["compare", "seal", "reset"],
+    Memory: ["pull", "push", "take", "hand_over", "distance", "scale_changes"],
+}
 
 
 class Clock(dict):
@@ -90,7 +93,8 @@ class StreamOrder:
 
     def _stand_in_for_cuda(self):
         patch = self._monkeypatch.setattr
-        patch(bus, "cuda", SimpleNamespace(current_stream=self.current, stream=self.on))
+        streams = {"current_stream": self.current, "stream": self.on}
+        patch(bus, "cuda", SimpleNamespace(**vars(torch.cuda) | streams))
         patch(bus, "_stream_on", lambda _: self.stream("side"))
         patch(readings, "_event_behind", lambda _: self.current().record_event())
         patch(torch.Tensor, "record_stream", lambda tensor, _: self._lend(tensor))

@@ -73,7 +73,7 @@ def test_a_compiled_pass_that_changes_a_bit_is_not_used(monkeypatch):
         state.model[3, 3] += 2**-20
 
     zeros = torch.zeros(8, 1)
-    state = passes.State(*torch.zeros(2, 8, 128), None, None, zeros.bool(), zeros)
+    state = passes.State(*torch.zeros(2, 8, 128), None, None, zeros)
     arguments = state, [], Blocks.random(8, 4, torch.device("cpu"))
     for compiled in (passes.merge, sloppy, None):
         monkeypatch.setattr(torch, "compile", lambda *_, made=compiled, **__: made)
@@ -119,7 +119,7 @@ def test_a_fused_seal_has_the_codes_of_the_library():
     found = Blocks.empty(len(values), 5, BEST_DEVICE)
     zeros = torch.zeros_like(kept[:, :1])
     arguments = (
-        passes.State(torch.zeros_like(kept), kept, None, None, zeros.bool(), zeros),
+        passes.State(torch.zeros_like(kept), kept, None, None, zeros),
         [],
         found,
     )

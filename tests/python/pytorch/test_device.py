@@ -1,13 +1,14 @@
 """Parameters on a device: a CUDA one if there is one, and else the same operations on the CPU."""
 
+import random
 import time
 from unittest.mock import Mock
 
 import headwater
 import pytest
 import torch
+from headwater.pytorch.devices import bus, passes
 from headwater.pytorch.devices import device as device_module
-from headwater.pytorch.devices import passes
 from headwater.pytorch.devices.bus import Bus
 from headwater.records import Plan
 from local_run import PATIENCE_S, LocalRun, output_of, step_until
@@ -119,7 +120,7 @@ def test_a_device_that_trains_or_pauses_ends_with_the_regional_model(tmp_path, b
         step_until(lambda: len(host.site.receipts) > rounds + 6, host.step)  # They are summed up.
 
         def have_met():
-            state = device.site._memory.on_device._packed.state  # Each step swaps its buffer.
+            state = device.site._memory.on_device._packed.state
             ours = state.kept.float() + (0 if state.remainder is None else state.remainder)
             theirs = torch.cat(list(host.model))
             return (ours.flatten()[: len(theirs)].cpu() - theirs).abs().max() < 1e-5
@@ -163,24 +164,113 @@ def climb_until_due(loop, due):
     return loop.site._steps
 
 
-@pytest.mark.parametrize(
-    ("due", "later_steps"), [("merge", 1), ("seal", 1), ("seal", 2), ("merge", 12)]
-)
-@pytest.mark.parametrize("is_load", [True, False])
-def test_a_change_that_shows_a_step_late_loses_no_work(one_hub, due, later_steps, is_load):
-    loop = trusted_climber(one_hub)
+@pytest.mark.parametrize(("due", "later_steps"), [("merge", 1), ("seal", 1), ("seal", 2)])
+def test_a_write_that_shows_a_step_late_is_in_no_version(one_hub, due, later_steps, caplog):
+    loop = trusted_climber(one_hub, "v", "w")
     steps = climb_until_due(loop, due)
-    edit = RATE * (torch.arange(256) < 40)
-    loop.model["w"].data.add_(torch.nan if is_load else edit.to(BEST_DEVICE))
-    loop.climb(later_steps)
-    # The steps that were made on loaded weights don't count.
-    steps += max(0, later_steps - 2) if is_load else later_steps
-    if is_load and later_steps <= 2:
-        with pytest.raises(headwater.RefusedError, match="the last step is in no version"):
-            loop.finish()
-    else:
+    loop.model["w"].data[40] -= 1
+    loop.climb(1)
+    message = "'w' was changed outside an optimizer step, so the steps since"
+    if later_steps == 2:
+        with pytest.raises(headwater.HeadwaterError, match=message):
+            loop.climb(1)
+    with pytest.raises(headwater.RefusedError):
         loop.finish()
-    assert_climbed(one_hub, exported(one_hub)["w"] - (0 if is_load else edit), steps)
+    assert later_steps == 2 or message in caplog.text
+    later = Climber(one_hub, make_model("v", "w"))
+    assert 0 < later.site.progress.tokens <= steps
+    assert_climbed(one_hub, later.model["w"].data, later.site.progress.tokens)
+
+
+def test_the_samples_of_a_step_on_weights_that_show_late_are_trained_again(one_hub):
+    def train(loads_at):
+        model = on_device(nn.ParameterDict({"cells": torch.ones(400)}))
+        optimizer = torch.optim.SGD(model.parameters(), RATE)
+        with one_hub.join(headwater.join, model, optimizer) as site:
+            batches = site.batches(headwater.Data("rows", 400), 4)
+            while batches.remain():
+                for batch in batches:
+                    if site._steps == loads_at:
+                        assert site._edits.readings.is_late
+                        model["cells"].data.fill_(1)
+                    (-model["cells"][batch].sum()).backward()
+                    with site.training(batch):
+                        optimizer.step()
+                    optimizer.zero_grad()
+                    time.sleep(0.003)
+
+    with pytest.raises(headwater.HeadwaterError, match="their samples come again"):
+        train(loads_at=40)
+    train(loads_at=None)
+    assert ((exported(one_hub)["cells"] - 1) / RATE).round().tolist() == [1] * 400
+
+
+@pytest.mark.parametrize("writes", [False, True])
+def test_a_merge_in_a_wait_for_data_leaves_the_site_with_the_runs_weights(one_hub, writes):
+    """The step before the wait has merged too, and the device has yet to show its look."""
+    loop, other = trusted_climber(one_hub), Climber(one_hub)
+
+    def is_due():
+        plan = Plan(*loop.site._native.plan())
+        return plan.merge and plan.seal and loop.site._edits.readings.is_late
+
+    step_until(is_due, lambda: loop.climb(1), lambda: other.climb(3))
+    loop.model["w"].data[:40] += RATE * writes
+    loop.climb(1)
+    step_until(lambda: Plan(*loop.site._native.plan()).merge, lambda: other.climb(3))
+    loop.site._after_wait()
+    for each in loop, other:
+        each.optimizer.zero_grad()
+    if writes:
+        with pytest.raises(headwater.HeadwaterError, match="was changed outside"):
+            loop.optimizer.step()
+        assert (other.finish()["w"] - first_weights()).std() < RATE / 10
+    else:
+        have_met = lambda: (loop.model["w"].cpu() - other.model["w"]).abs().max() < RATE / 10  # noqa: E731
+        step_until(have_met, loop.optimizer.step, other.optimizer.step)
+
+
+@pytest.mark.parametrize("make", [mixed_model, same_model])
+def test_a_comparison_finds_what_the_hosts_would(one_hub, make):
+    models = make(1), on_device(make(1))
+    memories = [one_hub.join(headwater.join, model)._memory for model in models]
+    dice, seen = random.Random(1), set()
+    for _ in range(100):
+        index, factor = (
+            dice.randrange(5),
+            1 + dice.choice([-1, 1]) * 2 ** -dice.choice([0, 7, 10, 21]),
+        )
+        first = dice.randrange(len(models[0][index]))
+        places, role, found = slice(first, first + dice.choice([1, 500])), dice.randrange(4), []
+        for model, memory in zip(models, memories, strict=True):
+            model[index].data[places] *= factor
+            tensor = next(each for each in memory.tensors if each.name == str(index))
+            free, tables = ([tensor] * (role == each) for each in (0, 1))
+            most, moved, at = memory._moves(free, tables).tolist()
+            assert not most or memory.tensors[at] is tensor
+            found.append((most, moved))
+            memory.push()
+        assert found[0] == found[1]
+        seen.add(most)
+    assert seen == set(passes.Move)
+
+
+def test_a_captured_pass_holds_no_work_of_the_sites(one_hub, monkeypatch):
+    """A graph would replay that work, on memory that the site has freed since."""
+
+    def operations():
+        with Operations() as queued:
+            for _ in range(300):
+                model(inputs).sum().backward()
+        model.zero_grad()
+        return queued.count
+
+    model, inputs = on_device(nn.Linear(4, 4)), torch.ones(4, device=BEST_DEVICE)
+    alone = operations()
+    Climber(one_hub, model)
+    for name in "is_initialized", "is_current_stream_capturing":
+        monkeypatch.setattr(bus.cuda, name, lambda: True)
+    assert operations() == alone
 
 
 @needs_stand_ins
@@ -213,6 +303,16 @@ def test_the_checker_of_stream_order_finds_a_planted_fault(
     stream_order.races.clear()
 
 
+def test_a_reported_loss_may_be_overwritten_before_the_step(one_hub):
+    """A CUDA graph reuses its outputs' memory in the next pass."""
+    loop, loss = Climber(one_hub, on_device(make_model())), torch.zeros((), device=BEST_DEVICE)
+    loop.site._native = Mock(wraps=loop.site._native)
+    for value in 1, 2:
+        loop.site.report_loss(loss.fill_(value))
+    loop.climb(1)
+    assert [call.args for call in loop.site._native.report_loss.mock_calls] == [(1,), (2,)]
+
+
 def test_a_buffer_on_the_device_leaves_offloaded_parameters_on_the_host(one_hub):
     model = make_model()
     model.register_buffer("mean", torch.zeros(4, device=BEST_DEVICE))
@@ -242,6 +342,14 @@ def test_a_merge_that_is_cut_short_sends_nothing_more(one_hub, monkeypatch):
     later = Climber(one_hub)
     later.climb(1)
     assert (later.finish()["w"] > first_weights()).all()
+
+
+class Operations(TorchDispatchMode):
+    count = 0
+
+    def __torch_dispatch__(self, operation, types, given=(), named=None):
+        self.count += 1
+        return operation(*given, **named or {})
 
 
 class Waits(TorchDispatchMode):

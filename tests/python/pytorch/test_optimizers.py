@@ -10,7 +10,6 @@ import torch
 from headwater.pytorch.model.tensors import Inventory
 from headwater.pytorch.steps.optimizers import Optimizers
 from headwater.pytorch.steps.skips import follow_skips
-from known_bug import known_bug
 from local_run import PATIENCE_S, step_until
 from loops import RATE, Climber, assert_climbed, first_weights, make_model
 from torch import nn, optim
@@ -71,14 +70,14 @@ def test_leaving_names_weights_that_were_trained_with_no_optimizer(run, steps_be
     else:
         with pytest.raises(headwater.HeadwaterError, match="so nothing was sent"):
             loop.finish()
-    assert "'w' changed in 19 backward passes" in caplog.text
+    assert "changed in 20 backward passes" in caplog.text
 
 
 def test_a_loop_that_never_steps_is_told_once_and_long_before_it_leaves(run, caplog):
     weights = Climber(run).model["w"]
     for _ in range(1000):
         weights.data += RATE * torch.autograd.grad(weights.sum(), weights)[0]
-    assert "'w' changed in 255 backward passes" in caplog.text
+    assert "changed in 256 backward passes" in caplog.text
     assert caplog.text.count("backward passes") == 1
 
 
@@ -113,14 +112,14 @@ def test_probes_that_are_subtracted_again_may_leave_their_rounding(any_run):
 
 
 @pytest.mark.parametrize("steps_before", [0, 3])
-def test_a_step_names_weights_that_were_trained_with_no_optimizer(run, steps_before, caplog):
+def test_a_step_names_weights_that_were_trained_with_no_optimizer(run, steps_before):
     loop = Climber(run)
     loop.climb(steps_before)
     for _ in range(20):
         loop.model["w"].sum().backward()
         loop.model["w"].data += RATE
-    loop.climb(1)
-    assert "'w' changed in 20 backward passes" in caplog.text
+    with pytest.raises(headwater.HeadwaterError, match=r"'w' was (changed outside|loaded after)"):
+        loop.climb(1)
 
 
 def test_a_scripted_model_trains(any_run):
@@ -486,21 +485,23 @@ def test_a_ruined_optimizer_steps_like_a_new_one_after_the_reset(plain_run, kind
     torch.testing.assert_close(model["w"] - before, alone["w"] - first_weights())
 
 
-def test_adams_first_step_after_a_reset_has_its_usual_size(plain_run):
+def test_adams_first_steps_after_a_reset_have_their_usual_size(plain_run, device):
     def step(scale=1):
-        before, model["w"].grad = model["w"].detach().clone(), scale * torch.randn(256)
+        before, model["w"].grad = model["w"].detach().clone(), scale * torch.randn_like(model["w"])
         loop.optimizer.step()
         return (model["w"] - before).norm()
 
-    torch.manual_seed(0)
-    model = make_model()
+    model = make_model().to(device)
     loop = Climber(plain_run, model, optim.Adam(model.parameters(), RATE))
     usual = torch.stack([step() for _ in range(100)]).median()
     step(torch.nan)
     step_until(lambda: model["w"].isfinite().all(), step)
-    loop.site.close()
-    with known_bug("a new Adam's first steps average few gradients"):
-        assert step() < 2 * usual
+    sizes = torch.stack([step() for _ in range(60)]) / usual
+    assert sizes.max() < 1.5
+    assert sizes[20:].min() > 0.7
+    assert loop.optimizer.param_groups[0]["lr"] == RATE
+    trained = model["w"].detach().cpu().clone()
+    assert torch.allclose(loop.finish()["w"], trained, atol=RATE / 2)
 
 
 def test_after_a_reset_all_parameters_have_a_whole_state_with_one_count(plain_run):

@@ -75,5 +75,10 @@ class Bus:
             yield
 
 
+def is_capturing() -> bool:
+    """A CUDA graph would replay what is queued now, with memory that may be freed by then."""
+    return cuda.is_initialized() and cuda.is_current_stream_capturing()  # type: ignore[no-untyped-call]
+
+
 def _stream_on(device: torch.device) -> cuda.Stream | None:
     return cuda.Stream(device) if device.type == "cuda" else None  # type: ignore[no-untyped-call]

@@ -5,7 +5,7 @@ All of it is queued on the loop's own stream, inside the optimizer's step. Only 
 
 import functools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, Concatenate, NamedTuple, ParamSpec, TypeVar
 
 import numpy as np
@@ -15,8 +15,8 @@ import torch
 from headwater.errors import HeadwaterError
 from headwater.pytorch.devices import passes
 from headwater.pytorch.devices.bus import Bus
-from headwater.pytorch.devices.codec import BLOCK_VALUES, LOSSLESS, Blocks, bits_of
-from headwater.pytorch.devices.packed import Packed, Parts, Place
+from headwater.pytorch.devices.codec import BLOCK_VALUES, LOSSLESS, Blocks, bits_of, decode
+from headwater.pytorch.devices.packed import Packed, Parts, Place, Tensors
 from headwater.pytorch.devices.passes import ALIGNMENT, Fused, rows_of
 from headwater.pytorch.model.holdings import Holding
 from headwater.pytorch.model.tensors import Role
@@ -32,6 +32,7 @@ Pass = Callable[..., None]
 Floats = npt.NDArray[np.float32]
 Given = ParamSpec("Given")
 Result = TypeVar("Result")
+Method = Callable[Concatenate["DeviceWeights", Given], Result]
 
 
 class Codes(NamedTuple):
@@ -44,14 +45,9 @@ class Staging(NamedTuple):
     done: torch.Tensor
 
 
-def _whole(
-    call: Callable[Concatenate["DeviceWeights", Given], Result],
-) -> Callable[Concatenate["DeviceWeights", Given], Result]:
-    """For a call that leaves the weights unusable if it is cut short."""
-
+def _queued(call: Method[Given, Result]) -> Method[Given, Result]:
     @functools.wraps(call)
-    def guarded(self: "DeviceWeights", /, *given: Given.args, **named: Given.kwargs) -> Result:
-        self.is_mid_pass = True
+    def queued(self: "DeviceWeights", /, *given: Given.args, **named: Given.kwargs) -> Result:
         # The library may call from inside any of the loop's contexts, and a compiled pass that met
         # another would be compiled again.
         with (
@@ -61,7 +57,19 @@ def _whole(
             torch.autocast(self._device.type, enabled=False),
             self.bus.in_order(),
         ):
-            result = call(self, *given, **named)
+            return call(self, *given, **named)
+
+    return queued
+
+
+def _whole(call: Method[Given, Result]) -> Method[Given, Result]:
+    """For a call that leaves the weights unusable if it is cut short."""
+    queued = _queued(call)
+
+    @functools.wraps(call)
+    def guarded(self: "DeviceWeights", /, *given: Given.args, **named: Given.kwargs) -> Result:
+        self.is_mid_pass = True
+        result = queued(self, *given, **named)
         self.is_mid_pass = False
         return result
 
@@ -78,39 +86,30 @@ class DeviceWeights:
         self._arrivals: dict[int, Codes] = {}  # For a staging, its place on the device.
         self._updates: list[Codes] = []  # Those that the weights still hold.
         self._sent: Staging | None = None  # Of the last one, until the host has coded its part.
-        self._held_merges: list[tuple[Codes, list[Codes], torch.Tensor]] | None = None
         self._fused: dict[object, Fused] = {}
 
     def pull(self, is_suspect: torch.Tensor | None = None) -> None:
-        """`is_suspect` is a flag on the device: the weights may have had a load that the host
-        hasn't heard of yet. If it is true, it holds up each seal and merge until `release`."""
+        """`is_suspect` is a flag on the device: the step began from weights that the loop had
+        written to, which the host has yet to hear."""
         if is_suspect is not None:
-            self._packed.swap()
-            self._packed.state.is_held.copy_(is_suspect)
-        self._held_merges = None if is_suspect is None else []
+            self._packed.spoil(is_suspect)
         self._packed.pull()
 
-    def refresh(self) -> None:
-        """A pull that leaves a held merge waiting."""
-        self._packed.pull()
+    def push(self, but: Tensors = ()) -> None:
+        self._packed.push(but)
 
-    @_whole
-    def release(self, was_load: bool) -> None:
-        """The flag was true. Makes the merge that it held up, on the weights from before a load."""
-        merges, self._held_merges = self._held_merges, None
-        self._packed.state.is_held.zero_()
-        if merges is None:
-            return
-        if was_load:
-            self._packed.swap()
-        for merge in merges:
-            self._merge(*merge)
+    def copies_of(self, tensors: Tensors) -> Iterator[tuple[Holding, torch.Tensor]]:
+        return self._packed.copies_of(tensors)
 
-    def push(self) -> None:
-        self._packed.push()
-
-    def differs(self, holding: Holding) -> bool:
-        return self._packed.differs(holding)
+    @_queued
+    def compare(self, free: Tensors, tables: Tensors) -> torch.Tensor:
+        """The largest `Move`, how many values have moved, and the index of a holding with it."""
+        self._packed.show(free, tables)
+        marks = self._marks(max(1, self._blocks))
+        self._pass(passes.compare, self._packed.shown, marks)
+        mark, row = marks[:, 0].max(0, keepdim=True)
+        index = self._tensors_at(row * BLOCK_VALUES + mark % BLOCK_VALUES)
+        return torch.cat([mark // BLOCK_VALUES, marks[:, 1].sum(0, keepdim=True), index])
 
     def wait(self) -> None:
         """Comes before the library waits for a seal."""
@@ -127,7 +126,7 @@ class DeviceWeights:
         if not self.is_mid_pass:
             self.bus.drain()
             self._packed = Packed([], 0, self._device)
-            self._arrivals, self._updates, self._held_merges = {}, [], None
+            self._arrivals, self._updates = {}, []
 
     @_whole
     def open(self, places: list[Parts], near_seams: Parts, weights: Floats) -> None:
@@ -155,12 +154,17 @@ class DeviceWeights:
     @_whole
     def prepare(self, update_bits: int, model_bits: int) -> None:
         """Compiles now what would otherwise hold up a round."""
-        if self._blocks < FEWEST_FUSED_BLOCKS or LOSSLESS in (update_bits, model_bits):
+        if self._blocks < FEWEST_FUSED_BLOCKS:
             return
         size = self._blocks // self._chunks
-        state = rows_of(self._packed.state, slice(size))
-        counts = range(MOST_FUSED_UPDATES + 1)
+        state, shown = rows_of((self._packed.state, self._packed.shown), slice(size))
         codes = functools.partial(Blocks.random, size, device=self._device)
+        shown.copy_(state.kept * (1 + decode(codes(2)) / 256))  # Some values move each way.
+        self._fused[passes.compare] = Fused(passes.compare, [(state, shown, self._marks(size))])
+        shown.zero_()
+        if LOSSLESS in (update_bits, model_bits):
+            return
+        counts = range(MOST_FUSED_UPDATES + 1)
         # A hub with the default width sends fewer bits while its links are the limit.
         model_widths = [4, 2] if model_bits == 4 else [model_bits]
         for plain, widths in ((passes.seal, [update_bits]), (passes.merge, model_widths)):
@@ -214,8 +218,7 @@ class DeviceWeights:
 
     @_whole
     def reset(self, model: Floats) -> None:
-        self._updates, self._sent, self._held_merges = [], None, None
-        self._packed.state.is_held.zero_()
+        self._updates, self._sent = [], None
         host = _rows(model)
         for rows in _slices(len(host), PLAIN_CHUNK_BLOCKS):
             state = rows_of(self._packed.state, rows)
@@ -230,14 +233,21 @@ class DeviceWeights:
     def _find_tensors(self, places: list[Parts]) -> None:
         """Which tensor each row has, and each value near a seam. Other ranks' values are zero."""
         starts = sorted((parts[0][0], index) for index, parts in enumerate(places) if parts)
-        firsts, indexes = torch.tensor([(0, 0), *starts], device=self._device).T.contiguous()
+        self._starts = torch.tensor([(0, 0), *starts], device=self._device).T.contiguous()
         offsets = torch.arange(BLOCK_VALUES, device=self._device)
         rows = torch.arange(self._blocks, device=self._device)
         self._row_tensors, self._seam_tensors = (
-            indexes[torch.bucketize(BLOCK_VALUES * each[:, None] + within, firsts, right=True) - 1]
+            self._tensors_at(BLOCK_VALUES * each[:, None] + within)
             for each, within in ((rows, offsets[-1:]), (self._near_seams, offsets))
         )
         self._no_growth = torch.zeros(len(places), dtype=torch.float32, device=self._device)
+
+    def _tensors_at(self, places: torch.Tensor) -> torch.Tensor:
+        firsts, indexes = self._starts.unbind()
+        return indexes[torch.bucketize(places, firsts, right=True) - 1]
+
+    def _marks(self, rows: int) -> torch.Tensor:
+        return torch.zeros(rows, 2, dtype=torch.int32, device=self._device)
 
     def _on_device(self, growth: Floats) -> torch.Tensor:
         if not len(growth):
@@ -251,8 +261,6 @@ class DeviceWeights:
         return state._replace(growth=growth[self._seam_tensors])
 
     def _merge(self, difference: Codes, settled: list[Codes], growth: torch.Tensor) -> None:
-        if self._held_merges is not None:
-            self._held_merges.append((difference, settled, growth))
         state = self._with_growth(growth)
         self._pass(passes.merge, [each.blocks for each in settled], difference.blocks)
         if len(self._near_seams):
@@ -273,8 +281,8 @@ class DeviceWeights:
         difference.near_seams.planes.view(torch.float32).copy_(values[self._near_seams])
         self._merge(difference, settled, growth)
 
-    def _pass(self, plain: Pass, updates: list[Blocks], codes: Blocks) -> None:
-        arguments = self._packed.state, updates, codes
+    def _pass(self, plain: Pass, *given: object) -> None:
+        arguments = self._packed.state, *given
         fused, size = self._fused.get(plain), max(1, self._blocks // self._chunks)
         for chunk in (rows_of(arguments, rows) for rows in _slices(self._blocks, size)):
             if fused and fused.takes(chunk):

@@ -1,7 +1,7 @@
 """The library's copy of a rank's parameters on a device: one tensor, laid out as its codes are."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Iterator, Sequence
 from typing import NamedTuple
 
 import torch
@@ -10,9 +10,11 @@ from headwater.pytorch.devices.codec import BLOCK_VALUES
 from headwater.pytorch.devices.passes import NARROW_TYPES, State
 from headwater.pytorch.model.holdings import Holding
 from headwater.pytorch.model.sampled import addresses_of
+from headwater.pytorch.model.tensors import ModelTensor
 
 # First, count, stride and times: StridedRange of src/base/share.h.
 Parts = Sequence[Sequence[int]]
+Tensors = Collection[ModelTensor]
 
 
 class Place:
@@ -21,6 +23,7 @@ class Place:
     def __init__(self, holding: Holding, parts: Parts, device: torch.device) -> None:
         self.holding = holding
         self._part = parts[0]
+        self.first = self._part[0]
         self.is_range = len(parts) == 1 and self._part[3] == 1
         self._indexes = torch.cat([*map(_indexes_of, parts)]).to(device) if parts[1:] else None
 
@@ -55,7 +58,8 @@ def _indexes_of(part: Sequence[int]) -> torch.Tensor:
 class _Group(NamedTuple):
     live: list[torch.Tensor]
     kept: list[torch.Tensor]
-    spare: list[torch.Tensor]
+    shown: list[torch.Tensor]
+    tensors: list[ModelTensor]
 
 
 class Packed:
@@ -77,18 +81,12 @@ class Packed:
             kept=filled(0, dtype),
             remainder=None if dtypes == {torch.float32} else filled(0, torch.float32),
             types=types if len(dtypes) > 1 else None,
-            is_held=torch.zeros(blocks, 1, dtype=torch.bool, device=device),
             growth=torch.zeros(blocks, 1, dtype=torch.float32, device=device),
         )
-        self._spare = torch.zeros_like(self.state.kept)
+        self.shown = torch.zeros_like(self.state.kept)  # The model's values, laid out alike.
         self._addresses: list[int] | None = None
         self._plain: list[_Group] = []
         self._odd: list[Place] = []
-
-    def swap(self) -> None:
-        """Sets `kept` aside, and goes on with what was set aside before."""
-        self._spare, self.state = self.state.kept, self.state._replace(kept=self._spare)
-        self._plain = [_Group(live, spare, kept) for live, kept, spare in self._plain]
 
     def pull(self) -> None:
         self._follow()
@@ -97,16 +95,39 @@ class Packed:
         for place in self._odd:
             place.write(self.state.kept.view(-1), place.holding.read())
 
-    def push(self) -> None:
+    def push(self, but: Tensors = ()) -> None:
         self._follow()
         for group in self._plain:
-            torch._foreach_copy_(group.live, group.kept)
+            if chosen := [at for at, each in enumerate(group.tensors) if each not in but]:
+                live, kept = ([each[at] for at in chosen] for each in (group.live, group.kept))
+                torch._foreach_copy_(live, kept)
         for place in self._odd:
-            place.holding.write(place.read(self.state.kept.view(-1)))
+            if place.holding.tensor not in but:
+                place.holding.write(place.read(self.state.kept.view(-1)))
 
-    def differs(self, holding: Holding) -> bool:
-        kept = (x.read(self.state.kept.view(-1)) for x in self._places if x.holding is holding)
-        return any(not torch.equal(each, holding.read().to(each)) for each in kept)
+    def show(self, free: Tensors, tables: Tensors) -> None:
+        """Fills `shown`. Where the loop may write, as `Memory.compare` says, it has the copy."""
+        self._follow()
+        for group in self._plain:
+            torch._foreach_copy_(group.shown, group.live)
+        kept, shown = self.state.kept.view(-1), self.shown.view(-1)
+        for place in self._odd:
+            place.write(shown, place.holding.read())
+        for place in self._places if free or tables else ():
+            if place.holding.tensor in free:
+                place.write(shown, place.read(kept))
+            elif place.holding.tensor in tables:
+                old, new = place.read(kept), place.read(shown)
+                place.write(shown, torch.where(new.abs() <= old.abs(), old, new))
+
+    def copies_of(self, tensors: Tensors) -> Iterator[tuple[Holding, torch.Tensor]]:
+        kept = self.state.kept.view(-1)
+        return ((x.holding, x.read(kept)) for x in self._places if x.holding.tensor in tensors)
+
+    def spoil(self, flag: torch.Tensor) -> None:
+        """If `flag` is true, no later update is finite, so the hub refuses it for all ranks."""
+        for place in self._places[:1]:
+            self.state.model.view(-1).narrow(0, place.first, 1).masked_fill_(flag, torch.nan)
 
     def zero_others(self) -> None:
         """Other ranks' values in a shared block must never look like work."""
@@ -119,16 +140,17 @@ class Packed:
         addresses = addresses_of([place.holding.tensor.value for place in self._places])
         if addresses == self._addresses:
             return
-        groups: dict[object, _Group] = defaultdict(lambda: _Group([], [], []))
+        groups: dict[object, _Group] = defaultdict(lambda: _Group([], [], [], []))
         self._addresses, self._odd = addresses, []
         for place in self._places:
             local = place.holding.local
             is_view = local.is_contiguous() and place.holding.mine.is_range
-            if place.is_range and is_view and local.device == self._spare.device:
+            if place.is_range and is_view and local.device == self.shown.device:
                 group = groups[local.dtype]
                 group.live.append(place.holding.read())
                 group.kept.append(place.read(self.state.kept.view(-1)))
-                group.spare.append(place.read(self._spare.view(-1)))
+                group.shown.append(place.read(self.shown.view(-1)))
+                group.tensors.append(place.holding.tensor)
             else:
                 self._odd.append(place)
         self._plain = list(groups.values())

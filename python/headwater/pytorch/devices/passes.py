@@ -1,5 +1,9 @@
-"""A seal and a merge over some blocks on a device, as src/client/site/weights.h defines them."""
+"""A seal, a merge and a comparison over some blocks on a device.
 
+src/client/site/weights.h and difference.h define them.
+"""
+
+import enum
 import logging
 from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
@@ -8,9 +12,13 @@ import torch
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from headwater.events import say
-from headwater.pytorch.devices.codec import Blocks, decode, encode
+from headwater.pytorch.devices.codec import BLOCK_VALUES, Blocks, decode, encode
 
 NARROW_TYPES = (torch.bfloat16, torch.float16)
+# How far moving a weight away and back may round it, as a share of it or of USUAL_WEIGHT. That is a
+# few of a narrow type's last bits. In fp32 there is room for dozens of such moves.
+MARGINS = {torch.bfloat16: 2**-6, torch.float16: 2**-9, torch.float32: 2**-18}
+USUAL_WEIGHT = 2**-4
 CHECKED_BLOCKS = 4096
 # On a GPU, a compiled pass gets a clone of any argument that isn't aligned to this. Torch 2.7 never
 # copies that clone back.
@@ -20,6 +28,13 @@ ALIGNMENT = 16
 COMPILER_OPTIONS = {"emulate_precision_casts": True, "compile_threads": 1}
 
 
+class Move(enum.IntEnum):
+    NONE = 0
+    SHRANK = 1
+    GREW = 2
+    FAR = 3
+
+
 class State(NamedTuple):
     """Each has a row for a block. The loop's weights are `kept` plus `remainder`."""
 
@@ -27,7 +42,6 @@ class State(NamedTuple):
     kept: torch.Tensor
     remainder: torch.Tensor | None  # What a narrow type couldn't hold.
     types: torch.Tensor | None  # If they are mixed: an index into NARROW_TYPES, or past it.
-    is_held: torch.Tensor  # One flag a row. A seal then finds no work, and a merge changes nothing.
     growth: torch.Tensor  # For each row or each value, as in src/client/site/decay.h.
 
 
@@ -37,12 +51,12 @@ def seal(state: State, unsettled: list[Blocks], update: Blocks) -> None:
         work = work + state.remainder
     for earlier in unsettled:
         work = work - decode(earlier)
-    encode(torch.where(state.is_held, 0, work), update)
+    encode(work, update)
 
 
 def merge(state: State, settled: list[Blocks], difference: Blocks) -> None:
     change = decode(difference)
-    _set(state, state.model, state.model + change)
+    state.model.add_(change)
     change = change + state.growth * state.kept.float()
     for update in settled:
         change = change - decode(update)
@@ -56,13 +70,24 @@ def store(state: State, weights: torch.Tensor) -> None:
     if state.types is not None:
         for index, dtype in enumerate(NARROW_TYPES):
             rounded = torch.where(state.types == index, weights.to(dtype).float(), rounded)
-    _set(state, state.kept, rounded)
+    state.kept.copy_(rounded)
     if state.remainder is not None:
-        _set(state, state.remainder, weights - rounded.float())
+        state.remainder.copy_(weights - rounded.float())
 
 
-def _set(state: State, tensor: torch.Tensor, values: torch.Tensor) -> None:
-    tensor.copy_(torch.where(state.is_held, tensor, values))
+def compare(state: State, live: torch.Tensor, marks: torch.Tensor) -> None:
+    """A row's marks are its largest `Move` with that value's column, and its count of moves."""
+    now, kept = live.float(), state.kept.float()
+    size = kept.abs().clamp(min=USUAL_WEIGHT)
+    margin = MARGINS[state.kept.dtype] * size
+    if state.types is not None:
+        for index, dtype in enumerate(NARROW_TYPES):
+            margin = torch.where(state.types == index, MARGINS[dtype] * size, margin)
+    has_moved = (now != kept) & ~(now.isnan() & kept.isnan())
+    near = torch.where(now.abs() > kept.abs(), int(Move.GREW), int(Move.SHRANK))
+    moves = torch.where((now - kept).abs() < margin, near, int(Move.FAR)) * has_moved
+    columns = torch.arange(BLOCK_VALUES, device=live.device)
+    marks.copy_(torch.stack([(moves * BLOCK_VALUES + columns).amax(1), has_moved.sum(1)], 1))
 
 
 def rows_of(things: Any, rows: slice | torch.Tensor) -> Any:

@@ -11,7 +11,6 @@ from torch.distributed.tensor import DTensor
 from headwater._native import sample_stride
 
 PLAIN_TYPES = (torch.Tensor, torch.nn.Parameter)
-INTEGERS = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int64}  # By their bytes.
 
 Values = npt.NDArray[np.float64]
 Flags = npt.NDArray[np.bool_]
@@ -53,18 +52,6 @@ def spread_over(tensor: torch.Tensor) -> torch.Tensor:
     while not tensor.is_contiguous():
         tensor = tensor[0]
     return tensor.view(-1)[:: sample_stride(tensor.numel())]
-
-
-def sum_of_bits(tensor: torch.Tensor) -> int:
-    """Of all its values. The sum wraps round, and so needs no copy."""
-    values = in_memory_order(plain(tensor))
-    kind, words = INTEGERS[values.itemsize], 0
-    in_word = 8 // values.itemsize
-    whole = values.numel() // in_word * in_word  # Wider sums seldom agree by chance.
-    if whole and values.is_contiguous() and values.storage_offset() % in_word == 0:
-        words = int(values.view(-1)[:whole].view(torch.int64).sum())
-        values = values.view(-1)[whole:]
-    return words + int(values.view(kind).sum(dtype=kind))
 
 
 def as_values(view: torch.Tensor) -> Values:

@@ -172,13 +172,14 @@ class Inventory:
         local: Patterns,
         places: Mapping[str, Place],
         masters: GivenMasters,
+        edits: Patterns = (),
     ) -> None:
         self.model = model
         self._buffers, self._local = buffers, local
         _size_observers(model)
         self.shards = shards_of_fsdp1(model)
         found = list(self._walk())
-        for option, patterns in {"buffers": buffers, "local": local}.items():
+        for option, patterns in {"buffers": buffers, "local": local, "edits": edits}.items():
             _check_patterns(option, patterns, found)
         self.by_name: dict[str, ModelTensor] = {}
         self._by_object = WeakIdKeyDictionary()
@@ -205,6 +206,7 @@ class Inventory:
                 first.role = min(first.role, each.role, key=lambda role: role.value)
         self.tensors = list(by_memory.values())
         self._parameters = self.having(Role.PARAMETER)
+        self.edited = {self.by_name[x.name] for x in found if _matches(edits, x.name, x.found)}
         for name in sorted(places.keys() - self.by_name.keys()):
             raise HeadwaterError(f"places= has {name!r}, which is none of the model's tensors")
         for name, count in Counter(tensor.run_name for tensor in self.tensors).items():

@@ -7,6 +7,7 @@ import torch
 from torch import nn
 
 from headwater.batches import digest_of, digest_of_step
+from headwater.pytorch.devices.bus import is_capturing
 from headwater.pytorch.model.sampled import Values, spread_over
 from headwater.pytorch.steps.edits import Edits
 from headwater.pytorch.steps.optimizers import tensors_in
@@ -64,6 +65,8 @@ class Inputs:
 
     def _look(self, *inputs: object) -> None:
         if torch.compiler.is_compiling() or self._samples or not torch.is_grad_enabled():
+            return
+        if is_capturing():
             return
         tensors = [each for each in tensors_in(inputs) if _is_readable(each)]
         views = [spread_over(each) for each in tensors[:MOST_TENSORS]]

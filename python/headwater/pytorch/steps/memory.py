@@ -5,6 +5,9 @@ reads nothing else. So whatever else happens to the model, the work so far is sa
 back.
 """
 
+import enum
+import math
+from collections.abc import Collection, Iterator, Mapping
 from contextlib import AbstractContextManager, nullcontext
 
 import torch
@@ -12,9 +15,21 @@ import torch
 from headwater import _native
 from headwater.errors import HeadwaterError
 from headwater.pytorch.devices.device import DeviceWeights
+from headwater.pytorch.devices.passes import MARGINS, Move
 from headwater.pytorch.model.holdings import Holding
-from headwater.pytorch.model.sampled import plain
+from headwater.pytorch.model.sampled import flat_of, plain
 from headwater.pytorch.model.tensors import ModelTensor, Role
+
+# Rounding makes as many values larger as smaller. So many that all shrank were decayed or masked.
+FEWEST_SHRUNK = 64
+
+Tensors = Collection[ModelTensor]
+
+
+class Found(enum.IntEnum):
+    SAME = 0
+    ROUNDING = 1  # As after moving the weights away and back.
+    WRITE = 2
 
 
 def _is_on_device(tensor: torch.Tensor) -> bool:
@@ -43,6 +58,14 @@ class Slot:
     def pull(self) -> None:
         self.kept.copy_(self.holding.read())
 
+    def compare(self, may_shrink: bool = False) -> tuple[int, int, float]:
+        """Of a parameter on the host: Difference of src/client/site/difference.h."""
+        if not len(self.kept):
+            return Move.NONE, 0, 0
+        live, kept = flat_of(self.holding.read().contiguous()), self.kept
+        given = self.holding.tensor.sent_type[1], MARGINS[kept.dtype], may_shrink
+        return _native.compare(live.view(torch.uint8), kept.view(torch.uint8), *given)
+
     def push(self) -> None:
         if self.is_buffer:
             self.holding.tensor.make_writable()
@@ -59,6 +82,8 @@ class Memory:
         self.device = devices.pop() if any(map(_is_on_device, trained)) else None
         self.on_device = self.device and DeviceWeights(holdings, self.device)  # Its parameters.
         self._holdings = holdings
+        self.tensors = [each.tensor for each in holdings]
+        self.has_replicas = any(each.replicas or each.relays for each in holdings)
         self.slots = [
             Slot(each, bool(self.device))
             for each in holdings
@@ -122,12 +147,47 @@ class Memory:
                     f"run. If it keeps changing, pass local=[{tensor.name!r}]"
                 )
 
-    def differs(self, parameter: ModelTensor) -> bool:
-        """Whether this rank's share of it is other than the copy."""
+    def compare(self, free: Tensors, tables: Tensors, puts_back: Found) -> torch.Tensor:
+        """Compares this rank's share of the parameters with the copy. On a device, it needn't wait.
+
+        Returns what it found, and the index in `tensors` of one that shows that.
+
+        Args:
+            free: These are left out.
+            tables: In these, only a value that grew counts. They are never put back.
+            puts_back: The model gets the copy's values, if what was found is at most this.
+        """
+        most, moved, index = self._moves(free, tables)
+        is_write = (most == Move.FAR) | ((most == Move.SHRANK) & (moved >= FEWEST_SHRUNK))
+        found = (most > Move.NONE).long() + is_write
+        if (self.on_device and puts_back is Found.WRITE) or Found.SAME < found <= puts_back:
+            with self._in_order():
+                for slot in self._parameter_slots(but={*free, *tables}):
+                    slot.push()
+                if self.on_device:
+                    self.on_device.push(but={*free, *tables})
+        return torch.stack([found, index])
+
+    def differs(self) -> bool:
+        return bool(self.compare((), (), puts_back=Found.SAME)[0])
+
+    def distance(self, tensors: Tensors) -> float:
+        """Of this rank's share of them from the copy. It waits for a device."""
         if self.on_device:
-            return any(self.on_device.differs(x) for x in self._holdings if x.tensor is parameter)
-        slots = (slot for slot in self.slots if slot.holding.tensor is parameter)
-        return not all(torch.equal(slot.kept, slot.holding.read()) for slot in slots)
+            with self._in_order():
+                pairs = self._copies_of(tensors)
+                norms = [torch.dist(each.read().float(), kept.float()) for each, kept in pairs]
+                norm = float(torch.stack(norms).norm()) if norms else 0
+        else:
+            slots = (each for each in self._parameter_slots() if each.holding.tensor in tensors)
+            norm = math.sqrt(sum(each.compare()[2] for each in slots))
+        return norm if math.isfinite(norm) else 0
+
+    def scale_changes(self, factors: Mapping[ModelTensor, float]) -> None:
+        """Of this rank's share of those parameters since the copy was taken."""
+        with self._in_order():
+            for holding, kept in self._copies_of(factors):
+                holding.write(kept.lerp(holding.read().to(kept), factors[holding.tensor]))
 
     def pull(self, is_suspect: torch.Tensor | None = None) -> None:
         with self._in_order():
@@ -142,6 +202,26 @@ class Memory:
                 slot.push()
             if self.on_device:
                 self.on_device.push()
+
+    def _moves(self, free: Tensors, tables: Tensors) -> torch.Tensor:
+        """The largest `Move`, how many values have moved, and the index of a tensor with it."""
+        if self.on_device:
+            return self.on_device.compare(free, tables)
+        most, moved, index = 0, 0, 0
+        for at, slot in enumerate(self.slots):
+            if not (slot.is_buffer or slot.holding.tensor in free):
+                move, count, _ = slot.compare(may_shrink=slot.holding.tensor in tables)
+                most, index = max((most, index), (move, at), key=lambda each: each[0])
+                moved += count
+        return torch.tensor([most, moved, index], device="cpu")
+
+    def _parameter_slots(self, but: Tensors = ()) -> list[Slot]:
+        return [x for x in self.slots if not x.is_buffer and x.holding.tensor not in but]
+
+    def _copies_of(self, tensors: Tensors) -> Iterator[tuple[Holding, torch.Tensor]]:
+        if self.on_device:
+            return self.on_device.copies_of(tensors)
+        return ((x.holding, x.kept) for x in self._parameter_slots() if x.holding.tensor in tensors)
 
     def _in_order(self) -> AbstractContextManager[None]:
         return self.on_device.bus.in_order() if self.on_device else nullcontext()

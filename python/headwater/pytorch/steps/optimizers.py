@@ -67,6 +67,7 @@ class Optimizers:
     ) -> None:
         """If a stack gives `last_stepped`, only a step on that tensor ends the site's step."""
         self.formulas = formulas or Formulas()
+        self.is_in_closure = False
         self._given = given
         self._inventory = inventory
         self._index = {tensor: at for at, tensor in enumerate(inventory.having(Role.PARAMETER))}
@@ -211,8 +212,11 @@ class Optimizers:
                     )
         return decays
 
-    def mend(self, on_any_rank: Callable[[int], int]) -> None:
-        """After a refusal. A moment that isn't finite would spoil the clean weights again."""
+    def mend(self, on_any_rank: Callable[[int], int]) -> bool:
+        """After a refusal. A moment that isn't finite would spoil the clean weights again.
+
+        Returns whether any rank's optimizers have begun anew.
+        """
         states = [
             (optimizer, parameter, state)
             for optimizer in {*self._order, *self._inner}
@@ -224,6 +228,7 @@ class Optimizers:
         for (optimizer, _, state), is_ruined in zip(states, ruined, strict=True):
             if is_ruined or (is_any_ruined and type(optimizer) in ADAMS):
                 _begin_anew(optimizer, state)
+        return bool(is_any_ruined)
 
     def _look_at(self, optimizer: Optimizer) -> _Seen:
         seen = self._seen.setdefault(optimizer, _Seen())
@@ -260,7 +265,8 @@ def _followers_of(optimizer: Optimizer) -> list[Follower]:
 
 def _before_step(optimizer: Optimizer, given: Any, named: Any) -> tuple[Any, Any] | None:
     """A closure makes the step's passes, so the library's work may go on until it returns."""
-    followers = _followers_of(optimizer)
+    concerned = [each for each in _listeners.copy() if each.concerns(optimizer)]
+    followers = [_listeners[each] for each in concerned if each in _listeners]
     for follower in followers:
         follower.before_step(optimizer)
     closure = named.get("closure", given[1] if len(given) > 1 else None)
@@ -273,8 +279,22 @@ def _before_step(optimizer: Optimizer, given: Any, named: Any) -> tuple[Any, Any
     if not followers or not callable(closure):
         announce()
         return None
+
+    @_uncompiled
+    def mark(is_in_closure: bool) -> None:
+        for each in concerned:
+            each.is_in_closure = is_in_closure
+
+    @functools.wraps(closure, updated=())
+    def wrapped(*given: object, **named: object) -> object:
+        mark(True)
+        try:
+            result = closure(*given, **named)
+        finally:
+            mark(False)
+        return then(result)
+
     then = _uncompiled(announce)
-    wrapped = functools.wraps(closure, updated=())(lambda *a, **k: then(closure(*a, **k)))
     if "closure" in named:
         return given, named | {"closure": wrapped}
     return (given[0], wrapped, *given[2:]), named

@@ -11,62 +11,53 @@ from torch.utils.hooks import RemovableHandle, unserializable_hook
 
 from headwater.errors import HeadwaterError
 from headwater.events import say
+from headwater.pytorch.devices.bus import is_capturing
 from headwater.pytorch.model.holdings import Holding
 from headwater.pytorch.model.sampled import Sampler, Values, as_values, spread_over
-from headwater.pytorch.model.tensors import ModelTensor
 from headwater.pytorch.ranks import Ranks
 from headwater.pytorch.steps.edits import Edits
 
 FEWEST_VALUES = 16  # Fewer could be near by chance.
-MOST_UNSEEN_STEPS = 8  # SAM and its like move the weights a few times within one step.
+FEWEST_PASSES = 8  # A few may come after the last step, as for a batch norm's statistics.
 LONGEST_PROBE = 256  # Backward passes on other weights, as for a measure of sharpness.
 ROUNDING = torch.finfo(torch.bfloat16).eps  # Of a master, on its way into the model.
 SMALLEST = torch.finfo(torch.float16).smallest_normal
 
 
-class UnseenSteps:
-    """Counts the backward passes since the last optimizer step that met other weights."""
+class IdleOptimizers:
+    """Warns of a loop that trains with no optimizer, since no step comes that could raise."""
 
     def __init__(self, edits: Edits) -> None:
         self._edits = edits
-        self._last: torch.Tensor | None = None
-        self._count: torch.Tensor | int = 0  # It stays on the device, so few passes have to wait.
-        self._passes = 0
+        self._passes = 0  # Backward passes since the last optimizer step.
         self._has_warned = False
         self.close: Callable[[], None] = lambda: None
-        if trained := [each for each in edits.parameters if each.parameter.requires_grad]:
-            self._watch(trained[-1])
-
-    def _watch(self, watched: ModelTensor) -> None:
-        self._name, self._weights = watched.name, watched.parameter
-        # Only the first kind of hook sees autograd.grad, and FSDP runs only the second.
-        register: Callable[..., RemovableHandle] = self._weights.register_hook
-        if isinstance(self._weights, DTensor):
-            register = self._weights.register_post_accumulate_grad_hook
-        hook = unserializable_hook(lambda _: self._on_pass())  # type: ignore[no-untyped-call]
-        self.close = register(hook).remove
+        if trained := [x.parameter for x in edits.parameters if x.parameter.requires_grad]:
+            # Only the first kind of hook sees autograd.grad, and FSDP runs only the second.
+            register: Callable[..., RemovableHandle] = trained[-1].register_hook
+            if isinstance(trained[-1], DTensor):
+                register = trained[-1].register_post_accumulate_grad_hook
+            hook = unserializable_hook(lambda _: self._on_pass())  # type: ignore[no-untyped-call]
+            self.close = register(hook).remove
 
     def forget(self) -> None:
-        self._count, self._last, self._passes = 0, None, 0
+        self._passes = 0
 
-    def check(self, most: int = MOST_UNSEEN_STEPS) -> None:
+    def check(self) -> None:
         """Only warns, since a loop that probes other weights may make the same passes."""
-        if not self._has_warned and self._count > most and not self._edits.are_as_left():
+        is_due = self._passes > FEWEST_PASSES and not self._has_warned
+        if is_due and (not self._edits.are_as_left() or self._edits.drops_step):
             self._has_warned = True
             say(
                 logging.WARNING,
-                f"{self._name!r} changed in {int(self._count)} backward passes with no optimizer "
-                "step. If that was training, it can't be sent: train through optimizer.step()",
+                f"the weights changed in {self._passes} backward passes with no optimizer step. "
+                "If that was training, it can't be sent: train through optimizer.step()",
             )
 
     def _on_pass(self) -> None:
-        now = spread_over(self._weights).nan_to_num()
-        if self._last is not None:
-            self._count = self._count + (now != self._last).any()
-        self._last = now
         self._passes += 1
-        if self._passes % LONGEST_PROBE == 0:  # No step may ever come.
-            self.check(LONGEST_PROBE // 2)
+        if self._passes % LONGEST_PROBE == 0 and not is_capturing():
+            self.check()
 
 
 class Masters:
@@ -139,7 +130,7 @@ def check_replicas(
     apart = [
         (key[0], firsts[key][0])
         for key, (index, values) in ours.items()
-        if np.linalg.norm(values - firsts[key][1]) > edits.judge.usual(index) / 2
+        if np.linalg.norm(values - firsts[key][1]) > edits.usual(index) / 2
     ]
     if (rank := ranks.most(ranks.rank + 1 if apart else 0) - 1) >= 0:
         name, first = ranks.first_ranks(apart, rank)[0]
