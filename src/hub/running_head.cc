@@ -17,6 +17,7 @@
 #include "hub/life/head_life.h"
 #include "hub/machines/order_lines.h"
 #include "ledger/data_history.h"
+#include "ledger/drains.h"
 #include "monitor/ledger_search.h"
 #include "region/site_service.h"
 
@@ -336,6 +337,7 @@ class RunningHead final : private HubView, public StripeHost {
           "check routes and firewalls for the region's peer_address";
     }
     if (!lacking.empty()) status.waiting_for = lacking;
+    status.at_rest = status.at_rest && lacking.empty() && mesh().report().outranked_by == 0;
     status.machines = assignment().peers.machines();
     status.refused_change = assignment().options.live->refused();
     return status;
@@ -375,6 +377,8 @@ class RunningHead final : private HubView, public StripeHost {
             .waiting_for = head_->waiting_for(),
             .machine = assignment().options.machine,
             .drained = head_->intake() == Intake::kLeavingSites,
+            .frozen = IsFrozen(agreement.ledger().drains(), assignment().options.self),
+            .at_rest = head_->rests_drained(),
             .stopping = head_->intake() == Intake::kNone,
             .rebuilt_version = applied ? std::optional(applied->number) : std::nullopt,
             .fetched_share = global() != nullptr ? global()->fetcher().share_done() : std::nullopt,

@@ -20,6 +20,11 @@ inline bool IsFrozen(const proto::Drains& drains, RegionId region) {
   return (drains.frozen() & BitOf(region)) != 0;
 }
 
+inline proto::DrainLevel LevelOf(const proto::Drains& drains, RegionId region) {
+  if (IsFrozen(drains, region)) return proto::FROZEN;
+  return IsDrained(drains, region) ? proto::DRAINED : proto::NOT_DRAINED;
+}
+
 inline proto::Drains After(proto::Drains drains, const proto::Order::Drain& order) {
   const std::uint64_t named = order.regions();
   drains.set_regions(order.level() == proto::NOT_DRAINED ? drains.regions() & ~named

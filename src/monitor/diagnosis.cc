@@ -167,6 +167,19 @@ void ExplainNoVersion(const Picture& picture, Diagnosis& found) {
            "Start a site: the first to join gives its weights.");
 }
 
+void ExplainDrain(const Picture& picture, Diagnosis& found) {
+  const std::string thawed = NamesWhere(
+      picture, [](const Region& region) { return region.has_hub() && !region.hub().frozen(); });
+  Conclude(
+      found, "drained",
+      fmt::format("`headwater drain` has told the hubs to take no more updates. {}{}",
+                  thawed.empty() ? "The run is frozen, so the work of a site that leaves is refused."
+                                 : "A site that leaves still hands its work in, which makes new "
+                                   "versions. `headwater drain --freeze` stops that too.",
+                  found.working_sites > 0 ? " Sites train on, and keep their steps meanwhile." : ""),
+      "Go on with `headwater resume`. Nothing else ends a drain, not even a restart.");
+}
+
 void ExplainState(const Picture& picture, Diagnosis& found) {
   const HubSummary& own = picture.regions(static_cast<int>(picture.self())).hub();
   if (!picture.surveyed() && !found.leader) {
@@ -188,14 +201,8 @@ void ExplainState(const Picture& picture, Diagnosis& found) {
   const auto takes_updates = [](const Region& region) {
     return region.hub().recovered() && !region.hub().drained();
   };
-  if (own.drained() && NamesWhere(picture, takes_updates).empty() && Lingering(picture).empty()) {
-    return Conclude(
-        found, "drained",
-        fmt::format(
-            "`headwater drain` has told the hubs to take no more updates.{}",
-            found.working_sites > 0 ? " Sites train on, and their steps reach no version." : ""),
-        "Go on with `headwater resume`. Nothing else ends a drain, not even a restart.");
-  }
+  if (own.drained() && NamesWhere(picture, takes_updates).empty() && Lingering(picture).empty())
+    return ExplainDrain(picture, found);
   const bool overdue = IsOverdue(found.version_age_s.value_or(0), found.period_s);
   const bool all_heard = NamesWhere(picture, std::not_fn(&Region::has_hub)).empty();
   // Sites may be training in a region that didn't answer.

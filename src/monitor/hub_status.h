@@ -53,6 +53,8 @@ struct HubStatus {
 
   bool stalled = false;  // Its disk or its machine holds it up, and the rest is from before that.
   bool drained = false;  // Or draining.
+  bool frozen = false;
+  bool at_rest = false;  // As Head::rests_drained.
   bool stopping = false;
   bool restocking = false;  // It holds a stripe, and its hub isn't stocked, as in Head.
   // How far its model has come, also while it may not show it yet.

@@ -107,6 +107,7 @@ Json HubJson(const proto::Picture& picture, std::uint32_t region) {
                {"recovered", hub.recovered()},
                {"voting", hub.voting()},
                {"drained", hub.drained()},
+               {"frozen", hub.frozen()},
                {"leader", OrNull(hub.has_leader(), NameOf(picture, hub.leader()))},
                {"ledger_size", hub.ledger_size()},
                {"chosen_version", OrNull(hub.has_chosen_version(), hub.chosen_version())},

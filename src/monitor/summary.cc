@@ -179,6 +179,8 @@ proto::HubSummary Summarize(const HubStatus& status, const Rates& rates,
   proto::HubSummary hub;
   hub.set_recovered(status.recovered);
   hub.set_drained(status.drained);
+  hub.set_frozen(status.frozen);
+  hub.set_at_rest(status.at_rest);
   hub.set_voting(status.voting);
   if (status.leader) hub.set_leader(*status.leader);
   hub.set_waiting_for(status.waiting_for);

@@ -100,6 +100,7 @@ struct RunView {
   double period_s = 0;         // As in proto::Agenda. Zero until a leader has said it.
   MissedOutage missed_outage;  // The newest.
   Intake intake = Intake::kAll;
+  bool frozen = false;  // Every update is refused.
   // As of the ledger's last entry, which comes before that entry's Judged or Grant.
   std::shared_ptr<const data::Positions> positions;
   LedgerProgress progress;                                        // The same holds for this.

@@ -69,6 +69,51 @@ TEST(Drains, AHubWithASilentWorkerStillPassesWishesOn) {
   }));
 }
 
+std::uint64_t CountJudged(const Ledger& ledger, std::uint64_t after, Verdict verdict) {
+  std::uint64_t count = 0;
+  for (std::uint64_t index = after + 1; index <= ledger.size(); ++index) {
+    const proto::Manifest manifest = ledger.at(index);
+    count += std::ranges::count(manifest.judgements(), verdict, VerdictOf);
+  }
+  return count;
+}
+
+// Deltas are then in cuts, on their way, and in a hub that is cut off and hears of no freeze.
+TEST(Drains, NoWorkIsAppliedFromAFreezeUntilItsEnd) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(seed);
+    ScriptedRun run({.regions = 4, .striped = seed % 2 == 0, .seed = seed});
+    ASSERT_TRUE(run.Advance(3));
+    for (RegionId peer = 0; peer < 3; ++peer) run.world().link(3, peer).delay = FromSeconds(5);
+    run.Pass(0.13 * static_cast<double>(seed));
+    for (RegionId region = 0; region < 4; ++region)
+      run.world().region(region).drained = run.world().region(region).freezes = true;
+    ASSERT_TRUE(run.Until([&] { return run.ledger().drains().frozen() != 0; }));
+    const std::uint64_t frozen_at = run.ledger().drains().changed_at();
+    run.Pass(15);
+    for (RegionId peer = 0; peer < 3; ++peer) run.world().link(3, peer).delay = FromSeconds(0.05);
+    ASSERT_TRUE(run.Drain());
+    EXPECT_EQ(CountJudged(run.ledger(), frozen_at, Verdict::kApplied), 0);
+    EXPECT_GT(CountJudged(run.ledger(), frozen_at, Verdict::kRefusedFrozen), 0);
+    run.Resume();
+    ASSERT_TRUE(run.Advance(3));
+    EXPECT_GT(CountJudged(run.ledger(), frozen_at, Verdict::kApplied), 0);
+  }
+}
+
+TEST(Drains, ARestoreFreezesOnlyTheDrainedRegionsAndOnlyUntilTheyResume) {
+  ScriptedRun run({});
+  ASSERT_TRUE(run.Advance(4) && run.Pin(0, 3).ok() && run.Restore(0, 3).ok());
+  EXPECT_EQ(run.ledger().drains().frozen(), 0);
+  run.world().region(1).drained = true;
+  ASSERT_TRUE(run.Until([&] { return run.head(1).at_rest(); }) && run.Restore(0, 3).ok());
+  ASSERT_TRUE(run.Advance(3) && run.Drain());
+  EXPECT_EQ(run.ledger().drains().frozen(), BitOf(1));
+  run.Resume();
+  ASSERT_TRUE(run.Advance(3) && run.Drain());
+  EXPECT_EQ(run.ledger().drains().frozen(), 0);
+}
+
 TEST(Drains, AWishThatComesLateChangesNothing) {
   ScriptedRun run({});
   ASSERT_TRUE(run.Advance(3));

@@ -193,6 +193,7 @@ void ModelChecker::FollowLedger() {
   while (followed_ < chosen_.size()) {
     const proto::Manifest manifest = chosen_.at(++followed_);
     const std::vector<double> step = TakeStep(manifest);
+    FollowDrains(manifest);
     if (manifest.has_model()) {
       const auto offer = offers_.find(FromProto(manifest.payload().digest()));
       World::Require(offer != offers_.end(), "version 0 is not any site's weights");
@@ -214,6 +215,12 @@ void ModelChecker::FollowLedger() {
   }
 }
 
+// Only `resume` ends a freeze, and a restore freezes all that is drained.
+void ModelChecker::FollowDrains(const proto::Manifest& manifest) {
+  if (manifest.has_drained()) drained_ = manifest.drained();
+  frozen_ = drained_ & (frozen_ | manifest.frozen() | (manifest.has_restore() ? drained_ : 0));
+}
+
 std::vector<double> ModelChecker::TakeStep(const proto::Manifest& manifest) {
   std::vector<double> step(momentum_.size());
   std::vector<double> writers(step.size());
@@ -227,6 +234,7 @@ std::vector<double> ModelChecker::TakeStep(const proto::Manifest& manifest) {
     deltas.push_back({judged.key().region, judgement.share(), delta.values});
     if (!judgement.applied()) continue;
     World::Require(delta.work.base >= restored_at_, "work from before a restore was applied");
+    World::Require((frozen_ >> judged.key().region.value()) % 2 == 0, "a frozen region's work was applied");
     const bool missed =
         delta.work.base < outage_.version && !outage_.regions.contains(judged.key().region);
     CheckAge(judgement, delta.work, manifest.version(), config_.max_staleness,

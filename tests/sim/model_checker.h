@@ -47,6 +47,7 @@ class ModelChecker {
   void CheckKeptLead(const proto::OuterRule& closing) const;
   void FollowSteps(const proto::OuterRule& rule);
   // For a buffer it has the new value, or NaN if no delta wrote one.
+  void FollowDrains(const proto::Manifest& manifest);
   std::vector<double> TakeStep(const proto::Manifest& manifest);
   void Apply(const std::vector<double>& step, const proto::OuterRule& rule);
 
@@ -62,6 +63,8 @@ class ModelChecker {
   std::vector<Unpaid> unpaid_;
   std::vector<std::vector<Unpaid>> unpaid_at_;  // Each version.
   std::uint64_t restored_at_ = 0;
+  std::uint64_t drained_ = 0;  // These two have a bit for each region.
+  std::uint64_t frozen_ = 0;
   Outage outage_;  // The last.
   proto::OuterRule last_rule_;
   std::map<std::uint64_t, Digest> digests_;

@@ -169,9 +169,10 @@ void Nemesis::Drain() {
   const HostId host = Victim();
   if (!world_.machine(host).process) return;
   const Duration duration = Outage();
-  world_.Trace(host, "== is drained" + For(duration));
   Region& region = world_.region(world_.RegionOf(host));
   region.drained = true;
+  region.freezes = ++drains_ % 2 == 0;
+  world_.Trace(host, (region.freezes ? "== is frozen" : "== is drained") + For(duration));
   world_.After(duration, [&region] { region.drained = false; });
 }
 

@@ -140,6 +140,7 @@ class Nemesis {
   Instant asked_since_;                       // For an operator.
   std::map<HostId, std::uint64_t> stopping_;  // The life that was last asked to stop.
   double mean_gap_s_;
+  std::uint64_t drains_ = 0;
   std::vector<Fault> faults_;
   std::vector<std::vector<Disk>> old_disks_;  // For each host.
   bool whole_hubs_move_ = false;  // With sound disks: all stripes are replaced, or only the head.

@@ -96,9 +96,11 @@ void WholeHub::WishDrains() {
   const proto::Drains& known = agreement().ledger().drains();
   std::map<proto::DrainLevel, std::uint64_t> lacking;
   for (RegionId region = 0; region < world_.regions(); ++region) {
-    const bool drained = world_.region(region).drained;
-    if (drained != IsDrained(known, region))
-      lacking[drained ? proto::DRAINED : proto::NOT_DRAINED] |= BitOf(region);
+    const Region& wanted = world_.region(region);
+    const proto::DrainLevel level = LevelOf(known, region);
+    if (!wanted.drained && level != proto::NOT_DRAINED) lacking[proto::NOT_DRAINED] |= BitOf(region);
+    if (const auto least = wanted.freezes ? proto::FROZEN : proto::DRAINED; wanted.drained && level < least)
+      lacking[least] |= BitOf(region);
   }
   for (const auto& [level, regions] : lacking) {
     proto::Order order = DrainOrder(regions, level);

@@ -92,6 +92,7 @@ struct Region {
   std::array<Instant, kMostStripes> received_at;
   std::vector<double> shares;  // Of the link, as the head deals them. If empty, they stay equal.
   bool drained = false;        // As the operator wants it. Every hub is asked until it is so.
+  bool freezes = false;        // The drain is to be a freeze.
 };
 
 struct Shape {

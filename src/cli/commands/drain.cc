@@ -18,6 +18,7 @@ namespace {
 
 struct Arguments : ReaderArguments {
   double wait_s = 300;
+  bool freeze = false;
 };
 
 using Answer = Result<proto::Answer>;
@@ -138,7 +139,7 @@ Status CheckSilentAreOut(Targets& targets, HubChannel& witness) {
   for (Target& target : targets) {
     if (target.answered() || std::cmp_greater_equal(target.id.value(), regions.size())) continue;
     const proto::HubSummary& hub = regions[static_cast<int>(target.id)].hub();
-    target.heard_at_rest = hub.has_leader() && hub.waiting_for().starts_with("it is drained");
+    target.heard_at_rest = hub.has_leader() && hub.at_rest();
     if (hub.has_leader() && !target.heard_at_rest) working.push_back(target.region);
   }
   if (working.empty()) return {};
@@ -305,7 +306,7 @@ Status RunDrain(const Arguments& arguments) {
   Status rest;
   for (;; std::this_thread::sleep_for(kPoll)) {
     if (!ordered.ok()) {
-      const auto before = Order(*cluster, arguments, *targets, proto::DRAINED);
+      const auto before = Order(*cluster, arguments, *targets, arguments.freeze ? proto::FROZEN : proto::DRAINED);
       ordered = before.ok() ? Status() : before.error();
     }
     Look(*targets, /*those_that_answered=*/true, /*closes=*/true);
@@ -367,8 +368,9 @@ Status RunResume(const Arguments& arguments) {
 
 void AddDrain(CommandLine& line) {
   auto [drain, arguments] = line.Add(
-      "drain", RunDrain, "Take no updates until `resume`, and wait until all are judged", "my-run");
+      "drain", RunDrain, "Until `resume`, take only the work of sites that leave", "my-run");
   AddReaderOptions(drain, arguments);
+  drain.Add("--freeze", &arguments.freeze, "Refuse that work too, and all that is not yet judged");
   drain.Add("--wait-s", &arguments.wait_s, "How long to wait for the run to come to rest")
       .Between(0, 86'400)
       .ShowDefault();

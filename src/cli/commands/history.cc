@@ -195,6 +195,13 @@ Status SetPin(const Arguments& arguments, bool pin) {
 Status RunPin(const Arguments& arguments) { return SetPin(arguments, true); }
 Status RunUnpin(const Arguments& arguments) { return SetPin(arguments, false); }
 
+bool IsAnyFrozen(AnyHub& hubs) {
+  proto::Question question;
+  question.mutable_rest();
+  const auto answer = hubs.Ask(Proof::kNone, question, proto::Answer::kRest);
+  return answer.ok() && answer->rest().drains().frozen() != 0;
+}
+
 Status RunRestore(const Arguments& arguments) {
   const Instant deadline = Clock::now() + FromSeconds(arguments.wait_s);
   const auto cluster = ClusterFolder::Load(arguments.dir, arguments.credential);
@@ -220,6 +227,11 @@ Status RunRestore(const Arguments& arguments) {
       restore.version, restore.from, after->undo());
   if (rewound)
     fmt::print("The run counts its steps and tokens from version {} again.\n", restore.from);
+  if (IsAnyFrozen(hubs)) {
+    fmt::print(
+        "The drained regions are frozen: until `headwater resume`, a site that leaves loses its "
+        "work. Sites that stay hand in their steps from now on after that.\n");
+  }
   return {};
 }
 

@@ -31,6 +31,16 @@ Codec CodecOf(const Session& session) {
   return {.bits = static_cast<double>(session.bits()), .at_random = true};
 }
 
+const char* NewsOf(proto::DrainLevel level) {
+  if (level == proto::NOT_DRAINED) return "the hub takes updates again";
+  if (level == proto::FROZEN) {
+    return "the hub is frozen: this site's steps reach no version until the operator resumes the "
+           "run, and are refused if the site leaves before that";
+  }
+  return "the hub is drained: this site's steps reach no version until the operator resumes the "
+         "run, or the site leaves";
+}
+
 }  // namespace
 
 Exchange::Exchange(TlsContext tls, AddressBook addresses, Session session, Weights& weights,
@@ -206,9 +216,7 @@ Status Exchange::Dispatch(std::size_t part, const proto::ToSite& frame, ByteView
       link_.OnAdrift(frame.adrift());
       return {};
     case proto::ToSite::kDrained:
-      Log(true, frame.drained() ? "the hub is drained: this site's steps reach no version until "
-                                  "the operator resumes the run, or the site leaves"
-                                : "the hub takes updates again");
+      Log(true, NewsOf(frame.drained()));
       return {};
     default:
       return {};

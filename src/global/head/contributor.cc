@@ -5,6 +5,7 @@
 #include "base/convert.h"
 #include "global/leader/closing.h"
 #include "headwater/reader.h"
+#include "ledger/drains.h"
 #include "ledger/orders.h"
 
 namespace headwater {
@@ -52,6 +53,9 @@ void Contributor::OnChosen(const proto::Manifest& manifest) {
       context_.log.warn("delta {} was {}", FromProto(delta->id()).Text(),
                         VerdictName(VerdictOf(judgement)));
     }
+    // No version may come for long, and until then sites would train on from that work.
+    if (judgement.cause() == proto::Judgement::FROZEN && !delta->withdrawn())
+      adopter_.StartAnew(proto::Judgement::FROZEN);
     region_.Judged(judgement, version - (judgement.applied() ? 1 : 0));
   }
   if (incarnation() == 0) AwaitGrant();
@@ -121,6 +125,7 @@ void Contributor::TellRegion() {
   run_.period_s = situation_.agenda.period_s();
   run_.missed_outage = long_work_.missed_outage();
   run_.intake = situation_.intake;
+  run_.frozen = IsFrozen(ledger.drains(), context_.self);
   if (!run_.positions || run_.positions->index() != ledger.size())
     run_.positions = std::make_shared<data::Positions>(ledger.positions());
   run_.progress = {ledger.version().value_or(0), ledger.progress()};

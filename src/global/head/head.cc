@@ -505,7 +505,7 @@ bool Head::lacks_region() const {
   return standings.lower_bound(context_.regions()) != standings.end();
 }
 
-std::string Head::waiting_for() const {
+std::string Head::Obstacle() const {
   if (!agreement_.leader() && !agreement_.strangers().empty()) return Estrangement();
   if (serving_.of_other_history()) {
     return "its disk is of another history than this machine last served, as from before the run "
@@ -557,14 +557,20 @@ std::string Head::waiting_for() const {
   }
   if (departure_.begun()) return "it is stopping";
   if (turn_.asked()) return "it stops once enough other regions vote for its spare to recover";
-  if (contributor_->intake() != Intake::kAll) {
-    const auto ordered = static_cast<std::time_t>(context_.ledger.drains().time_s());
-    return fmt::format(
-        "it is {}; only `headwater resume` undoes that. The run's last `drain` or `resume` was at "
-        "{:%F %R} UTC",
-        at_rest() ? "drained" : "draining", fmt::gmtime(ordered));
-  }
   return "";
+}
+
+std::string Head::waiting_for() const {
+  if (std::string obstacle = Obstacle(); !obstacle.empty() || intake() == Intake::kAll)
+    return obstacle;
+  const proto::Drains& drains = context_.ledger.drains();
+  return fmt::format(
+      "it is {}; only `headwater resume` undoes that. {}. The run's last `drain` or `resume` was "
+      "at {:%F %R} UTC",
+      at_rest() ? "drained" : "draining",
+      IsFrozen(drains, self_) ? "It is frozen, so it refuses the work of a site that leaves"
+                              : "It still takes the work of a site that leaves",
+      fmt::gmtime(static_cast<std::time_t>(drains.time_s())));
 }
 
 }  // namespace headwater

@@ -157,6 +157,8 @@ class Head : private AgreementHost {
   [[nodiscard]] std::optional<Version> sketched() const { return contributor_->sketched(); }
   // Why the model isn't advancing here, in a sentence. Empty if nothing is known to be wrong.
   [[nodiscard]] std::string waiting_for() const;
+  // Whether it is drained and at rest, and nothing else is known to be wrong.
+  [[nodiscard]] bool rests_drained() const { return at_rest() && Obstacle().empty(); }
 
  private:
   void Send(RegionId to, const proto::AgreementMessage& message) override;
@@ -188,6 +190,8 @@ class Head : private AgreementHost {
   [[nodiscard]] std::optional<Attestation> Agreed(VersionNumber version) const;
   // As in proto::Course.
   [[nodiscard]] std::uint64_t UnprovenFrom() const;
+  // As waiting_for(), but for a drain.
+  [[nodiscard]] std::string Obstacle() const;
   void LogDamage();
   void SendOrders();
   [[nodiscard]] bool HasLeadersAgenda() const;

@@ -10,6 +10,7 @@
 #include "global/leader/manifests.h"
 #include "global/leader/rests.h"
 #include "global/leader/update_rule.h"
+#include "ledger/drains.h"
 #include "work/cutback.h"
 #include "work/lateness.h"
 
@@ -199,6 +200,11 @@ void Coordinator::WatchCuts(Instant now) {
              });
     };
     AbandonFrom(std::ranges::find_if(cuts_, ended), region, "has another head");
+    if (!IsFrozen(ledger_.drains(), region)) continue;
+    const auto has_work = [&](const OpenCut& cut) {
+      return !cut.cut().proposed() && cut.HasDeltaOf(region);
+    };
+    AbandonFrom(std::ranges::find_if(cuts_, has_work), region, "is frozen");
   }
   if (cuts_.empty()) return;
   if (!cuts_.front().cut().proposed() && cuts_.front().Stored(roster_)) return;

@@ -96,6 +96,9 @@ std::optional<proto::Manifest> Historian::Restore() const {
     if (*rewinds) {
       *manifest.mutable_restore()->mutable_rewind() = ToProto(Progress{then->steps, then->tokens});
     }
+    // A site that leaves would otherwise bring back what the operator has just undone.
+    if (const proto::Drains& drains = ledger_.drains(); drains.frozen() != drains.regions())
+      manifest.set_frozen(drains.regions());
     // The version that it replaces is kept, so that the restore can be undone.
     if (tip.restored_from == wish.version() && tip.restored_at + 2 == tip.versions &&
         !AwaitsClosing(ledger_) && tip.kept->contains(tip.undo)) {

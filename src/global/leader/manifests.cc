@@ -71,6 +71,7 @@ std::optional<proto::Judgement::Cause> CauseToRefuse(const proto::DeltaHeader& d
                                                      std::uint64_t max_staleness) {
   if (delta.base() < ledger.tip().restored_at) return proto::Judgement::RESTORED;
   if (delta.withdrawn()) return delta.cause();
+  if (IsFrozen(ledger.drains(), delta.id().region())) return proto::Judgement::FROZEN;
   if (ledger.quarantines().At(delta.id().region()) == proto::Quarantine::ORDERED) {
     return proto::Judgement::QUARANTINED;
   }

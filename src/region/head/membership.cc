@@ -102,7 +102,7 @@ void Membership::CountFp32(Applicant& rank) const {
   }
 }
 
-void Membership::SetDrained(bool drained) {
+void Membership::SetDrained(proto::DrainLevel drained) {
   if (std::exchange(drained_, drained) == drained) return;
   for (const auto& [connection, place] : roster_.places()) SendDrained(connection);
 }
@@ -240,7 +240,7 @@ void Membership::Welcome(ConnectionId connection, const Applicant& hello) {
   welcome.set_run_has_begun(run_has_begun_ || from_backup_);
   welcome.set_last_taken(mail_.book().last_taken(hello.session));
   driver_.Send(connection, std::move(message));
-  if (drained_) SendDrained(connection);
+  if (drained_ != proto::NOT_DRAINED) SendDrained(connection);
   if (adrift_) SendAdrift(connection);
 }
 
@@ -394,7 +394,7 @@ void Membership::SendRefusal(ConnectionId connection, const std::string& reason,
 
 void Membership::SendDrained(ConnectionId connection) {
   proto::ToSite message;
-  message.set_drained(drained_ ? proto::DRAINED : proto::NOT_DRAINED);
+  message.set_drained(drained_);
   driver_.Send(connection, std::move(message));
 }
 

@@ -52,7 +52,7 @@ class Membership {
   void Seeded(proto::RegionPass::Kind pass);
   // Just before the region takes its first version from the hub.
   void OnRunLayout(const std::shared_ptr<const Layout>& layout);
-  void SetDrained(bool drained);
+  void SetDrained(proto::DrainLevel drained);
   void SetAdrift(bool adrift);
   // As in proto::Welcome.
   void SetRunHasBegun(bool has_begun) { run_has_begun_ = has_begun; }
@@ -119,7 +119,7 @@ class Membership {
   JoiningPoint joining_point_;
   SiteId newcomer_ = 0;
   bool review_due_ = false;
-  bool drained_ = false;
+  proto::DrainLevel drained_ = proto::NOT_DRAINED;
   bool adrift_ = false;
   bool run_has_begun_ = false;
   std::optional<Instant> returns_due_at_;

@@ -15,6 +15,9 @@ namespace {
 
 using Pass = proto::RegionPass;
 
+constexpr const char* kFrozen =
+    "an operator has frozen the run, so no work counts until `headwater resume`";
+
 }  // namespace
 
 Region::Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_nonce,
@@ -47,7 +50,8 @@ Region::Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_non
                    *message.mutable_allotment() = std::move(allotment);
                    driver_.Send(connection, std::move(message));
                  }) {
-  model_.SetQuarantine(std::bind_front(&Ward::Reason, &ward_));
+  model_.SetQuarantine(
+      [this](const std::string& site) { return run_.frozen ? kFrozen : ward_.Reason(site); });
 }
 
 Instant Region::Advance(Instant now) {
@@ -82,11 +86,11 @@ void Region::SetRun(const RunView& run, Instant now) {
     model_.HearOtherRegions(run.foreign_work->size);
   }
   model_.SetMissedOutage(run.missed_outage);
-  if (run.intake != last.intake) {
-    SetAside(aside_, now);
-    // Sites learn of a stop when their connections end.
-    if (run.intake != Intake::kNone) membership_.SetDrained(run.intake == Intake::kLeavingSites);
-  }
+  if (run.intake != last.intake) SetAside(aside_, now);
+  // Sites learn of a stop when their connections end.
+  if (run.intake == Intake::kAll) membership_.SetDrained(proto::NOT_DRAINED);
+  if (run.intake == Intake::kLeavingSites)
+    membership_.SetDrained(run.frozen ? proto::FROZEN : proto::DRAINED);
 }
 
 RegionView Region::view(Instant now) const {
