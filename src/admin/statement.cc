@@ -1,8 +1,11 @@
 #include "admin/statement.h"
 
+#include <cmath>
+
 #include "admin/hub_snapshot.h"
 #include "base/try.h"
 #include "net/identity.h"
+#include "work/cutback.h"
 
 namespace headwater {
 namespace {
@@ -13,10 +16,26 @@ std::string NameOf(const ClusterConfig& config, RegionId region) {
   return region < config.regions.size() ? config.regions[region].name : fmt::to_string(region);
 }
 
-Json LineOf(const std::string& region, const Json& site, const Account& account,
+// The versions whose work the newest one lacks. A restore can bring back what an earlier one undid.
+data::Ranges UndoneBy(const std::map<std::uint64_t, std::uint64_t>& restores) {
+  data::Ranges undone;
+  for (auto next = restores.end(); next != restores.begin();) {
+    const auto [version, from] = *std::prev(next);
+    if (from >= version) break;
+    undone.Add(data::Span{from + 1, version + 1});
+    next = restores.upper_bound(from);
+  }
+  return undone;
+}
+
+Json LineOf(const std::string& region, const Json& site, const Credit& credit,
             std::uint64_t hub_restarts) {
+  const Account& account = credit.account;
   return {{"region", region},
           {"site", site},
+          {"in_model_tokens", account.applied_tokens - credit.undone_tokens},
+          {"discounted_tokens", static_cast<std::uint64_t>(std::llround(credit.discounted_tokens))},
+          {"undone_tokens", credit.undone_tokens},
           {"applied_tokens", account.applied_tokens},
           {"refused_tokens", account.refused_tokens},
           {"applied_steps", account.applied_steps},
@@ -33,10 +52,13 @@ void AddLegacy(const proto::Legacy& legacy, std::vector<Json>& lines) {
   for (const proto::Legacy::Account& account : legacy.accounts()) {
     const Json site = account.has_site() ? Json(account.site()) : Json();
     const auto [place, is_new] = places.try_emplace({Json(account.region()), site}, lines.size());
-    if (is_new) lines.push_back(LineOf(account.region(), site, Account(), 0));
+    if (is_new) lines.push_back(LineOf(account.region(), site, Credit(), 0));
     const auto add = [&line = lines[place->second]](const char* key, std::uint64_t more) {
       line[key] = line[key].get<std::uint64_t>() + more;
     };
+    add("in_model_tokens", account.applied_tokens() - account.undone_tokens());
+    add("discounted_tokens", account.discounted_tokens());
+    add("undone_tokens", account.undone_tokens());
     add("applied_tokens", account.applied_tokens());
     add("refused_tokens", account.refused_tokens());
     add("applied_steps", account.applied_steps());
@@ -46,6 +68,20 @@ void AddLegacy(const proto::Legacy& legacy, std::vector<Json>& lines) {
 }  // namespace
 
 Status Statement::ReadOn(HubChannel& hub, std::uint64_t last) {
+  return ReadFrom(Statement(since_, until_), hub, last);
+}
+
+Status Statement::ReadFrom(const Statement& start, HubChannel& hub, std::uint64_t last) {
+  while (true) {
+    HW_TRY(Read(hub, last));
+    data::Ranges undone = UndoneBy(restores_);
+    if (undone == undone_) return {};
+    *this = start;
+    undone_ = std::move(undone);
+  }
+}
+
+Status Statement::Read(HubChannel& hub, std::uint64_t last) {
   while (entries_ < last) {
     const std::uint64_t most = std::min(kEntriesAtOnce, last - entries_);
     proto::Question question;
@@ -81,13 +117,13 @@ Status Statement::ReadOrSkipTo(HubChannel& hub, std::uint64_t last) {
     heirs_.insert(id);
     OfRegion& region = regions_[id] = {.books = ledger->books(id)};
     for (const std::string& name : region.books.names())
-      region.sites.emplace(region.sites.size(), region.books.AccountOf(name));
+      region.sites.emplace(region.sites.size(), Credit{region.books.AccountOf(name)});
   }
   quarantines_ = ledger->quarantines();
   seating_ = ledger->seating();
   entries_ = ledger->size();
   time_s_ = ledger->at(entries_).time_s();
-  return ReadOn(hub, last);
+  return ReadFrom(Statement(*this), hub, last);
 }
 
 void Statement::Take(const proto::Manifest& manifest) {
@@ -99,15 +135,9 @@ void Statement::Take(const proto::Manifest& manifest) {
     // Backups of release 0.3 don't say when their version was made.
     legacy_ends_s_ = legacy_.time_s() == 0 ? manifest.time_s() : legacy_.time_s();
   }
-  for (const proto::Judgement& judgement : manifest.judgements()) {
-    OfRegion& region = regions_[judgement.delta().region()];
-    const std::vector<TallyReader::Row> rows = region.books.Take(judgement);
-    if (!counts) continue;
-    for (const TallyReader::Row& row : rows) region.sites[row.site].Add(row, judgement.applied());
-    if (!judgement.has_tally()) {
-      region.sites[kUnnamed].Add({.tokens = judgement.tokens()}, judgement.applied());
-    }
-  }
+  if (manifest.has_restore()) restores_[manifest.version()] = manifest.restore().from();
+  for (const proto::Judgement& judgement : manifest.judgements())
+    Count(judgement, undone_.Has(manifest.version()), counts);
   quarantines_.Take(manifest);
   for (const proto::Quarantine& entry : manifest.quarantines()) {
     if (manifest.has_legacy()) heirs_.insert(entry.region());
@@ -117,6 +147,28 @@ void Statement::Take(const proto::Manifest& manifest) {
     heirs_.insert(grant.region());
     if (counts && grant.incarnation() > 1 && grant.nonce() != 0)
       ++regions_[grant.region()].hub_restarts;
+  }
+}
+
+void Statement::Count(const proto::Judgement& judgement, bool is_undone, bool is_in_period) {
+  OfRegion& region = regions_[judgement.delta().region()];
+  std::vector<TallyReader::Row> rows = region.books.Take(judgement);
+  if (!is_in_period) return;
+  if (!judgement.has_tally()) rows.push_back({.site = kUnnamed, .tokens = judgement.tokens()});
+  const double discount = FromProto(judgement.cutback()).discount;
+  const auto& by_region = judgement.tally().discounted_tokens();
+  for (int at = 0; const TallyReader::Row& row : rows) {
+    const std::uint64_t taken_off =
+        at < by_region.size() ? std::min(by_region[at++], row.tokens) : 0;
+    Credit& credit = region.sites[row.site];
+    credit.account.Add(row, judgement.applied());
+    if (!judgement.applied()) continue;
+    if (is_undone) {
+      credit.undone_tokens += row.tokens;
+    } else {
+      credit.discounted_tokens +=
+          static_cast<double>(row.tokens) - discount * static_cast<double>(row.tokens - taken_off);
+    }
   }
 }
 
@@ -184,6 +236,8 @@ void Statement::Bequeath(const ClusterConfig& config, proto::Legacy& legacy) con
     if (!line.at("site").is_null()) account.set_site(line.at("site").get<std::string>());
     account.set_applied_tokens(line.at("applied_tokens"));
     account.set_refused_tokens(line.at("refused_tokens"));
+    account.set_undone_tokens(line.at("undone_tokens"));
+    account.set_discounted_tokens(line.at("discounted_tokens"));
     account.set_applied_steps(line.at("applied_steps"));
   }
 }

@@ -7,12 +7,20 @@
 #include "base/printable.h"
 #include "client/reader/hub_channel.h"
 #include "config/config.h"
+#include "data/ranges.h"
 #include "ledger/seating.h"
 #include "monitor/picture_json.h"
 #include "work/books.h"
 #include "work/quarantine.h"
 
 namespace headwater {
+
+// An account, with what the model lacks of its applied tokens.
+struct Credit {
+  Account account;
+  std::uint64_t undone_tokens = 0;
+  double discounted_tokens = 0;  // Of those that aren't undone.
+};
 
 // The accounts of one period. A tally builds on those before it, so it must see every manifest.
 class Statement {
@@ -21,10 +29,11 @@ class Statement {
   explicit Statement(std::int64_t since = 0, std::int64_t until = INT64_MAX)
       : since_(since), until_(until) {}
 
-  // Takes the entries that it hasn't had, up to the index `last` or the ledger's end.
+  // Takes the entries that it hasn't had, up to the index `last` or the ledger's end. If it
+  // meets a restore, it reads all of them again, now that it knows which versions are undone.
   Status ReadOn(HubChannel& hub, std::uint64_t last = UINT64_MAX);
   // The same, but goes by the hub's snapshot for older entries that it can't read. That has only
-  // totals and counts no restarts, so it is for a backup.
+  // applied and refused totals, and counts no restarts, so it is for a backup.
   Status ReadOrSkipTo(HubChannel& hub, std::uint64_t last);
   [[nodiscard]] std::uint64_t entries() const { return entries_; }
 
@@ -46,11 +55,15 @@ class Statement {
   static constexpr std::size_t kUnnamed = SIZE_MAX;
   struct OfRegion {
     Books books;
-    std::map<std::size_t, Account> sites;
+    std::map<std::size_t, Credit> sites;
     std::uint64_t hub_restarts = 0;
   };
 
+  // Goes back to `start` if the restores undo other versions than it had assumed.
+  Status ReadFrom(const Statement& start, HubChannel& hub, std::uint64_t last);
+  Status Read(HubChannel& hub, std::uint64_t last);
   void Take(const proto::Manifest& manifest);
+  void Count(const proto::Judgement& judgement, bool is_undone, bool is_in_period);
 
   std::int64_t since_;
   std::int64_t until_;
@@ -59,6 +72,8 @@ class Statement {
   std::set<RegionId>
       heirs_;  // The regions that have got any quarantines that the backup had for them.
   Seating seating_;
+  std::map<std::uint64_t, std::uint64_t> restores_;  // The version that each has restored.
+  data::Ranges undone_;                              // Versions.
   proto::Legacy legacy_;
   std::uint64_t legacy_ends_s_ = 0;
   std::uint64_t entries_ = 0;

@@ -96,6 +96,7 @@ void Positions::Follow(const proto::Manifest& manifest, const OnDone& on_done) {
 void Positions::Judge(proto::Judgement& judgement) {
   if (judgement.tally().trained().empty()) return;
   const std::uint32_t region = judgement.delta().region();
+  const float discount = judgement.cutback().has_discount() ? judgement.cutback().discount() : 1;
   for (const proto::Trained& trained : judgement.tally().trained()) {
     const std::optional<std::uint32_t> number = NumberOf(trained.key());
     if (!number || !judgement.applied()) continue;
@@ -105,13 +106,20 @@ void Positions::Judge(proto::Judgement& judgement) {
     for (const proto::Trained::Part& part : trained.parts()) {
       if (part.is_whole()) left.Remove(Ranges(part.reading().places()));
     }
+    const Ranges of_no_reading = left;
     Spans repeats;
     for (const Span& span : Decode(trained.places())) {
       const Ranges places(span);
       for (const Span& repeat : places.Without(left.Take(places))) Append(repeats, repeat);
     }
-    const Ranges finished = lease.Without(left);
+    Ranges finished = lease.Without(left);
+    proto::DataDone notes;
+    const Ranges again = set.readings.HoldBack(trained, discount, finished, lease, notes);
+    // They stay in the lease, and this go is their repeat. For a reading, the next one is.
+    finished.Remove(again);
+    for (const Span& span : again.Within(of_no_reading)) Append(repeats, span);
     proto::DataDone& done = *judgement.add_samples() = CodeDone(lease, finished);
+    done.MergeFrom(notes);
     done.set_set(*number);
     Ranges spent(Span{kOutside, kNoEnd});
     if (trained.parts_size() + trained.doubted_size() > 0) spent.Add(set.Done());

@@ -1,9 +1,26 @@
 #include "data/readings.h"
 
+#include "data/trained.h"
+
 namespace headwater::data {
 namespace {
 
+// Sites give their readings odd numbers.
 constexpr std::uint64_t kDoubted = 0;
+constexpr std::uint64_t kHeldBack = 2;
+constexpr std::uint64_t kHasFaintPart = 4;  // In the reading that goes on.
+
+// Two discounts whose product is exactly a half may each be rounded down.
+constexpr float kLeastDiscount = 0.5F - 1e-6F;
+
+Ranges FaintIn(const proto::Trained& trained, float discount) {
+  if (discount < kLeastDiscount) return Touched(trained);
+  Ranges faint;
+  for (const proto::Trained::Discounted& each : trained.discounted()) {
+    if (discount * each.discount() < kLeastDiscount) faint.Add(Ranges(each.places()));
+  }
+  return faint;
+}
 
 void Put(std::uint64_t id, const Ranges& places, Readings::Stored& stored) {
   proto::DataReading& reading = *stored.Add();
@@ -16,7 +33,9 @@ void Put(std::uint64_t id, const Ranges& places, Readings::Stored& stored) {
 Spans Readings::Judge(const proto::Trained& trained, const Ranges& spent, const Ranges& finished,
                       proto::DataDone& done) const {
   Spans all;
-  for (const auto& [id, places] : places_) all.insert(all.end(), places.begin(), places.end());
+  for (const auto& [id, places] : places_) {
+    if (id != kHeldBack && id != kHasFaintPart) all.insert(all.end(), places.begin(), places.end());
+  }
   Ranges begun(std::move(all));
   Spans repeats;
   const auto begin = [&](const Ranges& places) {
@@ -52,6 +71,23 @@ Spans Readings::Judge(const proto::Trained& trained, const Ranges& spent, const 
   *done.mutable_doubted() = Encode(doubted.Without(finished));
   *done.mutable_earlier() = Encode(finished.Without(whole).Without(parts).Without(doubted));
   return repeats;
+}
+
+Ranges Readings::HoldBack(const proto::Trained& trained, float discount, const Ranges& finishing,
+                          const Ranges& lease, proto::DataDone& done) const {
+  Ranges faint = Of(kHasFaintPart).Without(Ranges(trained.places()));
+  for (const proto::Trained::Part& part : trained.parts()) {
+    if (part.is_in_work() && !places_.contains(part.reading().id()))
+      faint.Remove(Ranges(part.reading().places()));
+  }
+  faint.Add(FaintIn(trained, discount).Within(lease));
+  Ranges held_back = Of(kHeldBack);
+  faint.Remove(held_back);
+  Ranges again = faint.Take(finishing);
+  held_back.Add(again);
+  if (!again.empty()) Put(kHeldBack, held_back, *done.mutable_readings());
+  if (faint != Of(kHasFaintPart)) Put(kHasFaintPart, faint, *done.mutable_readings());
+  return again;
 }
 
 void Readings::Follow(const Stored& changes, const Ranges& finished) {

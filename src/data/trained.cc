@@ -34,6 +34,18 @@ void Add(const proto::Trained& more, Trained& trained) {
   }
 }
 
+void NoteDiscount(const proto::Trained& added, float discount, Trained& trained) {
+  trained.discounted[added.key()][discount].Add(Touched(added));
+}
+
+Ranges Touched(const proto::Trained& trained) {
+  Ranges places(trained.places());
+  for (const proto::Trained::Part& part : trained.parts()) {
+    if (part.is_in_work()) places.Add(Ranges(part.reading().places()));
+  }
+  return places;
+}
+
 Places Finished(const Trained& trained) {
   Places places = trained.places;
   for (const auto& [key, parts] : trained.parts) {
@@ -55,6 +67,13 @@ google::protobuf::RepeatedPtrField<proto::Trained> Encode(const Trained& trained
       *coded.mutable_reading()->mutable_places() = Encode(part.places);
       coded.set_is_in_work(part.is_in_work);
       coded.set_is_whole(part.is_whole);
+    }
+  }
+  for (const auto& [key, by_discount] : trained.discounted) {
+    for (const auto& [discount, places] : by_discount) {
+      proto::Trained::Discounted& coded = *sets[key].add_discounted();
+      coded.set_discount(discount);
+      *coded.mutable_places() = Encode(places);
     }
   }
   google::protobuf::RepeatedPtrField<proto::Trained> coded;

@@ -23,6 +23,7 @@ struct Trained {
   Places places;
   Places doubted;
   std::map<std::uint64_t, std::map<std::uint64_t, Part>> parts;  // By key, and then by reading.
+  std::map<std::uint64_t, std::map<float, Ranges>> discounted;   // By key, and then by discount.
 
   [[nodiscard]] bool empty() const { return places.empty() && doubted.empty() && parts.empty(); }
   void clear() { *this = {}; }
@@ -30,6 +31,10 @@ struct Trained {
 
 void Add(const Places& more, Places& places);
 void Add(const proto::Trained& more, Trained& trained);
+// The work that `added` came with has this discount for its age.
+void NoteDiscount(const proto::Trained& added, float discount, Trained& trained);
+// Those of which the work holds all or a part.
+[[nodiscard]] Ranges Touched(const proto::Trained& trained);
 // Those that the work makes done, if it is applied.
 [[nodiscard]] Places Finished(const Trained& trained);
 [[nodiscard]] google::protobuf::RepeatedPtrField<proto::Trained> Encode(const Trained& trained);

@@ -170,14 +170,14 @@ void ExplainNoVersion(const Picture& picture, Diagnosis& found) {
 void ExplainDrain(const Picture& picture, Diagnosis& found) {
   const std::string thawed = NamesWhere(
       picture, [](const Region& region) { return region.has_hub() && !region.hub().frozen(); });
-  Conclude(
-      found, "drained",
-      fmt::format("`headwater drain` has told the hubs to take no more updates. {}{}",
-                  thawed.empty() ? "The run is frozen, so the work of a site that leaves is refused."
-                                 : "A site that leaves still hands its work in, which makes new "
-                                   "versions. `headwater drain --freeze` stops that too.",
-                  found.working_sites > 0 ? " Sites train on, and keep their steps meanwhile." : ""),
-      "Go on with `headwater resume`. Nothing else ends a drain, not even a restart.");
+  Conclude(found, "drained",
+           fmt::format(
+               "`headwater drain` has told the hubs to take no more updates. {}{}",
+               thawed.empty() ? "The run is frozen, so the work of a site that leaves is refused."
+                              : "A site that leaves still hands its work in, which makes new "
+                                "versions. `headwater drain --freeze` stops that too.",
+               found.working_sites > 0 ? " Sites train on, and keep their steps meanwhile." : ""),
+           "Go on with `headwater resume`. Nothing else ends a drain, not even a restart.");
 }
 
 void ExplainState(const Picture& picture, Diagnosis& found) {

@@ -21,6 +21,10 @@ void TallyWriter::Add(const Launch& launch, std::uint64_t update, std::uint64_t 
   row.updates += newest - std::exchange(known.last_update, newest);
 }
 
+void TallyWriter::AddDiscounted(const Launch& launch, std::uint64_t tokens) {
+  rows_.at(known_.at(launch).number).discounted_tokens += tokens;
+}
+
 void TallyWriter::NoteCapped(const std::string& site) {
   if (std::ranges::count(open_.capped(), site) == 0) open_.add_capped(site);
 }
@@ -32,7 +36,7 @@ void TallyWriter::AddRefused(const Launch& launch, std::uint64_t update, std::ui
 void TallyWriter::RefuseAll() {
   for (auto& [launch, row] : rows_) {
     row.refused_tokens += std::exchange(row.tokens, 0);
-    row.steps = 0;
+    row.steps = row.discounted_tokens = 0;
   }
 }
 
@@ -61,6 +65,8 @@ proto::Tally TallyWriter::Close() {
   for (const auto& [launch, row] : rows_) tally.set_unit(std::gcd(tally.unit(), row.tokens));
   const bool any_refused =
       std::ranges::any_of(rows_, [](const auto& row) { return row.second.refused_tokens > 0; });
+  const bool any_discounted =
+      std::ranges::any_of(rows_, [](const auto& row) { return row.second.discounted_tokens > 0; });
   std::uint64_t next = 0;
   for (const auto& [launch, row] : std::exchange(rows_, {})) {
     tally.add_skipped(launch - std::exchange(next, launch + 1));
@@ -68,6 +74,7 @@ proto::Tally TallyWriter::Close() {
     tally.add_steps(row.steps);
     tally.add_updates(row.updates);
     if (any_refused) tally.add_refused_tokens(row.refused_tokens);
+    if (any_discounted) tally.add_discounted_tokens(row.discounted_tokens);
   }
   return tally;
 }

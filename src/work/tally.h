@@ -31,6 +31,8 @@ class TallyWriter {
  public:
   // The open delta takes this update.
   void Add(const Launch& launch, std::uint64_t update, std::uint64_t tokens, std::uint64_t steps);
+  // A discount for age has taken so many off the update that was added last.
+  void AddDiscounted(const Launch& launch, std::uint64_t tokens);
   // A cap has lowered what the site adds to the open delta.
   void NoteCapped(const std::string& site);
   // These tokens will be in no version.
@@ -52,6 +54,7 @@ class TallyWriter {
     std::uint64_t steps = 0;
     std::uint64_t updates = 0;
     std::uint64_t refused_tokens = 0;
+    std::uint64_t discounted_tokens = 0;
   };
 
   Known& Introduce(const Launch& launch, std::uint64_t update);

@@ -274,7 +274,10 @@ void LeasedRun::Seal(std::uint32_t region) {
       site.work.clear();
       continue;
     }
-    for (const proto::Trained& each : places) data::Add(each, trained);
+    for (const proto::Trained& each : places) {
+      data::Add(each, trained);
+      if (hub.by_hub < 1) data::NoteDiscount(each, hub.by_hub, trained);
+    }
     hub.subleases->OnSettled({.sources = {{site.session}},
                               .sequence = standing.judged + 1,
                               .trained = {places.begin(), places.end()}});
@@ -289,6 +292,7 @@ void LeasedRun::Seal(std::uint32_t region) {
   judgement.set_applied(!hub.is_refused);
   judgement.set_base(ledger_.version().value());
   judgement.set_share(1);
+  if (hub.by_leader < 1) judgement.mutable_cutback()->set_discount(hub.by_leader);
   judgement.set_size(1);
   judgement.set_steps(1);
   proto::Tally& tally = *judgement.mutable_tally() = hub.tally.Close();

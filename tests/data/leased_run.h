@@ -77,6 +77,11 @@ class LeasedRun {
   void RefuseDeltasOf(std::uint32_t region, bool are_refused = true) {
     hubs_[region].is_refused = are_refused;
   }
+  // For their age, its hub discounts all updates, and the leader its deltas.
+  void Discount(std::uint32_t region, float by_hub, float by_leader) {
+    hubs_[region].by_hub = by_hub;
+    hubs_[region].by_leader = by_leader;
+  }
   void Drain(std::uint32_t region, bool is_drained) { hubs_[region].is_drained = is_drained; }
   void Restore(std::uint64_t version);
   void Bar(const proto::DataBar& bar) { bars_.push_back(bar); }
@@ -112,6 +117,8 @@ class LeasedRun {
     bool is_refused = false;
     bool is_drained = false;
     bool granted = false;
+    float by_hub = 1;
+    float by_leader = 1;
     ReportPacer pacer;
     RunView run;
     std::unique_ptr<regional::Roster> roster;

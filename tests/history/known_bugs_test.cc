@@ -7,14 +7,6 @@
 namespace headwater::sim {
 namespace {
 
-using namespace std::chrono_literals;
-
-void CutOff(ScriptedRun& run, RegionId region, Duration time) {
-  World& world = run.world();
-  for (RegionId peer = 0; peer < world.regions(); ++peer)
-    world.link(region, peer).cut_until = world.link(peer, region).cut_until = world.now() + time;
-}
-
 TEST(Stops, KnownBugAVeryThinVoterHoldsUpNoStopForMinutes) {
   ScriptedRun run({});
   ASSERT_TRUE(run.Advance(5));

@@ -47,7 +47,9 @@ def test_sites_that_leave_a_frozen_run_change_nothing_and_their_samples_come_aga
 
     for restarts, (tally, batches) in enumerate(loops):
         if brake is restore_in_a_drain:
-            step_until(lambda tally=tally: tally.site.progress.rewinds, lambda t=tally: t.site.step(0))
+            step_until(
+                lambda tally=tally: tally.site.progress.rewinds, lambda t=tally: t.site.step(0)
+            )
         if restarts:
             run.crash()
             run.start()

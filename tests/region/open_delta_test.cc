@@ -174,17 +174,16 @@ TEST_F(OpenDeltaTest, AFarLargerUpdateIsLimitedOutsideTheWhitening) {
   EXPECT_EQ(plain_, (std::vector{false, true}));
 }
 
-TEST_F(OpenDeltaTest, KnownBugSamplesWhoseWorkHardlyCountsAreNotDone) {
-  delta_.SetWeights(0.1);
-  Round({UpdateOf("sound", 0), UpdateOf("bad", 0)}, 0);
-  std::vector updates{UpdateOf("sound", 0), UpdateOf("bad", 0, 0.05)};
-  proto::Trained& samples = updates[1].trained.emplace_back();
-  samples.add_places(0);
-  samples.add_places(8);
-  const UpdateOutcome outcome = Round(updates, 0)[1];
-  ASSERT_EQ(outcome.refusal, "");
-  ASSERT_LT(outcome.share, 0.02);
-  KnownBug([&] { EXPECT_TRUE(outcome.trained.empty()); });
+TEST_F(OpenDeltaTest, TheTallySaysWhichSamplesAndTokensWereDiscountedForTheirAge) {
+  std::vector updates{UpdateOf("new", 50), UpdateOf("old", 31)};
+  *updates[0].trained.emplace_back().mutable_places() = data::Encode(data::Spans{{0, 8}});
+  *updates[1].trained.emplace_back().mutable_places() = data::Encode(data::Spans{{8, 16}});
+  Round(updates, 50);
+  const proto::Tally tally = delta_.Close(50).tally;
+  EXPECT_THAT(tally.discounted_tokens(), testing::ElementsAre(0, 75));
+  ASSERT_EQ(tally.trained(0).discounted_size(), 1);
+  EXPECT_EQ(tally.trained(0).discounted(0).discount(), 0.25F);
+  EXPECT_EQ(data::Ranges(tally.trained(0).discounted(0).places()), data::Ranges(data::Span{8, 16}));
 }
 
 TEST_F(OpenDeltaTest, SitesThatReturnOneByOneAddTheProgressOfAnOutageOnce) {
@@ -194,7 +193,9 @@ TEST_F(OpenDeltaTest, SitesThatReturnOneByOneAddTheProgressOfAnOutageOnce) {
     EXPECT_EQ(plain_, std::vector{true});
   }
   EXPECT_NEAR(total, 1, 0.02);
-  EXPECT_NEAR(delta_.Close(50).counted_steps, 1000, 20);
+  const ClosedDelta closed = delta_.Close(50);
+  EXPECT_NEAR(closed.counted_steps, 1000, 20);
+  EXPECT_TRUE(closed.tally.discounted_tokens().empty()) << "an outage's mean is no discount";
 }
 
 TEST_F(OpenDeltaTest, ASiteThatIsLaterByHalfOfTheOutageDoesNotAddItAgain) {

@@ -39,8 +39,8 @@ void DataChecker::Apply(const proto::Manifest& manifest) {
     }
   }
   std::multimap<std::pair<std::uint64_t, std::uint64_t>, bool> repeats;  // Whether it is barred.
-  positions_.Follow(manifest, [&](const proto::Judgement& /*judgement*/,
-                                  const proto::DataDone& done, const data::Ranges& places) {
+  positions_.Follow(manifest, [&](const proto::Judgement& judgement, const proto::DataDone& done,
+                                  const data::Ranges& places) {
     const proto::DataSet& spec = positions_.sets().at(done.set()).spec;
     // Sites pass over these, once they have heard.
     const data::Ranges& barred = bars_[spec.size()].samples;
@@ -51,6 +51,9 @@ void DataChecker::Apply(const proto::Manifest& manifest) {
       for (std::uint64_t place = span.first; place < span.end; ++place) {
         World::Require(!held.done[place], "a version holds a sample of a pass twice");
         held.done[place] = true;
+        World::Require(!judgement.cutback().has_discount() ||
+                           judgement.cutback().discount() > 0.499 || held.repeated.Has(place),
+                       "a sample is done by its only go, which counts for under a half");
         World::Require(
             !trained.extract({spec.size(), order.SampleAt(place), place / spec.size()}).empty() ||
                 barred.Has(order.SampleAt(place)),
@@ -58,6 +61,7 @@ void DataChecker::Apply(const proto::Manifest& manifest) {
       }
     }
     for (const data::Span& span : data::Decode(done.repeats())) {
+      held.repeated.Add(span);
       for (std::uint64_t place = span.first; place < span.end; ++place) {
         ++held.repeats;
         const std::uint64_t index = order.SampleAt(place);

@@ -29,6 +29,7 @@ class DataChecker {
   struct Held {
     std::uint64_t repeats = 0;
     std::vector<bool> done;  // By place.
+    data::Ranges repeated;
   };
   using Model = std::map<std::uint64_t, Held>;
   struct Bars {

@@ -234,7 +234,7 @@ std::vector<double> ModelChecker::TakeStep(const proto::Manifest& manifest) {
     deltas.push_back({judged.key().region, judgement.share(), delta.values});
     if (!judgement.applied()) continue;
     World::Require(delta.work.base >= restored_at_, "work from before a restore was applied");
-    World::Require((frozen_ >> judged.key().region.value()) % 2 == 0, "a frozen region's work was applied");
+    World::Require((frozen_ >> judged.key().region) % 2 == 0, "a frozen region's work was applied");
     const bool missed =
         delta.work.base < outage_.version && !outage_.regions.contains(judged.key().region);
     CheckAge(judgement, delta.work, manifest.version(), config_.max_staleness,

@@ -98,8 +98,10 @@ void WholeHub::WishDrains() {
   for (RegionId region = 0; region < world_.regions(); ++region) {
     const Region& wanted = world_.region(region);
     const proto::DrainLevel level = LevelOf(known, region);
-    if (!wanted.drained && level != proto::NOT_DRAINED) lacking[proto::NOT_DRAINED] |= BitOf(region);
-    if (const auto least = wanted.freezes ? proto::FROZEN : proto::DRAINED; wanted.drained && level < least)
+    if (!wanted.drained && level != proto::NOT_DRAINED)
+      lacking[proto::NOT_DRAINED] |= BitOf(region);
+    if (const auto least = wanted.freezes ? proto::FROZEN : proto::DRAINED;
+        wanted.drained && level < least)
       lacking[least] |= BitOf(region);
   }
   for (const auto& [level, regions] : lacking) {

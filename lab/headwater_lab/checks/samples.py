@@ -4,6 +4,7 @@ Sites record the samples of each step. A step's mark in a snapshot shows whether
 the step. Where the mark could be noise, or there is no snapshot, the step's receipt decides.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -133,9 +134,17 @@ def _may_silence(phase: Phase) -> bool:
     )
 
 
+def _is_faint(record: Record, update: Update) -> bool:
+    if record.applied_in(update.delta) is None:
+        return False
+    lines = update.receipts[0], record.judgements[update.delta or ""].line
+    return math.prod(float(line.get("discount", 1)) for line in lines) < 0.5
+
+
 def repeats_have_a_cause(record: Record) -> Iterator[str]:
     """The lab's sites pad no batch. So a repeated sample must have been trained, or been on its way
-    to a version, while a member was cut off or silent, or had yet to recover from that."""
+    to a version, while a member was cut off or silent, or had yet to recover from that. Or its work
+    was so late that it counts for under a half."""
     troubles = spans.merged(
         (span[0], span[1] + patience.for_rejoin_s(record, span))
         for span in record.history.when(_may_silence)
@@ -144,7 +153,7 @@ def repeats_have_a_cause(record: Record) -> Iterator[str]:
     for update in record.updates:
         judged_at = record.acknowledged.get(record.applied_in(update.delta) or -1, record.end)
         for step in update.steps:
-            if spans.overlap(troubles, step["t"], judged_at):
+            if _is_faint(record, update) or spans.overlap(troubles, step["t"], judged_at):
                 for number, index in step.get("samples", ()):
                     troubled[number, index].add(update.delta)
     for row in record.data:

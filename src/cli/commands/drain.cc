@@ -306,7 +306,8 @@ Status RunDrain(const Arguments& arguments) {
   Status rest;
   for (;; std::this_thread::sleep_for(kPoll)) {
     if (!ordered.ok()) {
-      const auto before = Order(*cluster, arguments, *targets, arguments.freeze ? proto::FROZEN : proto::DRAINED);
+      const auto before =
+          Order(*cluster, arguments, *targets, arguments.freeze ? proto::FROZEN : proto::DRAINED);
       ordered = before.ok() ? Status() : before.error();
     }
     Look(*targets, /*those_that_answered=*/true, /*closes=*/true);

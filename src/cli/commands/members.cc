@@ -32,12 +32,14 @@ Result<std::int64_t> UnixTime(const char* option, const std::string& text, std::
 }
 
 std::string Table(const std::vector<Json>& lines) {
-  std::vector<std::vector<std::string>> rows{
-      {"region", "site", "applied tokens", "refused tokens", "applied steps"}};
+  std::vector<std::vector<std::string>> rows{{"region", "site", "tokens in the model",
+                                              "of those, discounted", "undone", "lost",
+                                              "applied steps"}};
   for (const Json& line : lines) {
     rows.push_back({Printable(line.at("region")),
                     line.at("site").is_null() ? "(not recorded)" : Printable(line.at("site")),
-                    line.at("applied_tokens").dump(), line.at("refused_tokens").dump(),
+                    line.at("in_model_tokens").dump(), line.at("discounted_tokens").dump(),
+                    line.at("undone_tokens").dump(), line.at("refused_tokens").dump(),
                     line.at("applied_steps").dump()});
   }
   return Aligned(rows);
@@ -72,7 +74,7 @@ Status RunMembers(const Arguments& arguments) {
 
 void AddMembers(CommandLine& line) {
   auto [command, arguments] =
-      line.Add("members", RunMembers, "Show each site's applied and refused tokens",
+      line.Add("members", RunMembers, "Show what has become of each site's tokens",
                "my-run --since 2027-03-01 --until 2027-04-01");
   AddReaderOptions(command, arguments);
   command.Add("--json", &arguments.json, "One object a line, for each site");

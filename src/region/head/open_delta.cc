@@ -321,6 +321,7 @@ UpdateOutcome OpenDelta::Take(const Entry& entry, double scale, std::uint64_t ve
   if (update.capped) tally_.NoteCapped(update.site);
   if (update.loss) cadence_.OnLoss(update.site, update.base_version);
   for (const proto::Trained& places : update.trained) data::Add(places, trained_);
+  if (entry.age) NoteDiscount(update, Discount(*entry.age, max_staleness_));
   return {.site = update.site,
           .sources = update.sources,
           .tokens = update.tokens,
@@ -330,6 +331,13 @@ UpdateOutcome OpenDelta::Take(const Entry& entry, double scale, std::uint64_t ve
           .vitals = VitalsOf(update, weights_),
           .batches = update.batches,
           .trained = update.trained};
+}
+
+void OpenDelta::NoteDiscount(const SiteUpdate& update, double for_age) {
+  tally_.AddDiscounted(LaunchOf(update),
+                       std::llround((1 - for_age) * static_cast<double>(update.tokens)));
+  for (const proto::Trained& places : update.trained)
+    data::NoteDiscount(places, static_cast<float>(for_age), trained_);
 }
 
 UpdateOutcome OpenDelta::Refuse(const SiteUpdate& update, std::string reason) {

@@ -116,6 +116,7 @@ class OpenDelta {
   void AddRecord(const std::string& site, proto::Tally& tally);
   ClosedDelta& Open(std::uint64_t version);
   UpdateOutcome Take(const Entry& entry, double scale, std::uint64_t version);
+  void NoteDiscount(const SiteUpdate& update, double for_age);
 
   std::uint64_t max_staleness_;
   bool whitens_;
