@@ -60,6 +60,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [miscounts](miscounts.md) | A site that claims far too many tokens or steps |
 | [fates-and-books](fates-and-books.md) | Each update's final fate, each site's tokens, and whole updates |
 | [only-a-verdict-confirms](only-a-verdict-confirms.md) | Why `leave` always waits, and for how long |
+| [true-books](true-books.md) | Dealing faint work again, and the tokens that a restore undid |
 | [data-leases](data-leases.md) | Handing out samples, with the ledger as the only judge |
 | [yielding-leases](yielding-leases.md) | Who gets the last places of a pass |
 | [data-loaders](data-loaders.md) | Knowing which step trains a batch, in loops that we don't write |
@@ -160,6 +161,8 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [evaluation](evaluation.md) | Holding versions for readers, their figures, and curves |
 | [changing-a-run](changing-a-run.md) | Changing budgets and regions while a run goes on |
 | [stopping](stopping.md) | Stopping a hub without loss |
+| [orders](orders.md) | One path for all that an operator asks of the ledger |
+| [freezing](freezing.md) | A drain that takes no work, so that a restore stays restored |
 | [true-commands](true-commands.md) | Exports, drains and removals that report what happened |
 | [host-troubles](host-troubles.md) | Name servers, descriptors, firewalls and logs |
 | [one-way](one-way.md) | Mechanisms that existed more than once: which were merged, and which were not |

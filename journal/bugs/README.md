@@ -318,7 +318,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A sound backup of 0.3.0 was refused as malformed](old-backup-with-hidden-file.md)
 - [A program of the last release loaded the new library, and crashed](old-binary-meets-new-library.md)
 - [A replaced head's disk hid a spare's newer copy from `verify --export`](old-disk-hides-a-newer-copy.md)
-- [An old disk that passes for current loses acknowledged versions (open)](old-disk-passes-for-current.md)
+- [An old disk that passes for current loses acknowledged versions (a limit)](old-disk-passes-for-current.md)
 - [An old drain came back by itself](old-drain-returns.md)
 - [A new head lacked old entries for over a minute](old-entries-come-last.md)
 - [A hub with an old cluster file shut a new voter out](old-file-shuts-a-voter-out.md)

@@ -1,4 +1,4 @@
-# An old disk that passes for current loses acknowledged versions (open)
+# An old disk that passes for current loses acknowledged versions (a limit)
 
 **Found by** the design, which states it as a limit of P1.
 

@@ -35,5 +35,5 @@ A whole fix needs a hub that takes an update in any codec, and that waits for it
 
 Expecting no version before a restarted hub's first delta is untried.
 
-Two related losses have expected failures too. A region that misses over 39 versions loses its work, as P3 demands: `LateRegion.KnownBugItsWorkCounts*`.
-And a sample is done however little a discount or limit left of its work, since P9 allows it in no version twice: `OpenDeltaTest.KnownBugSamplesWhoseWorkHardlyCounts*`.
+A related loss has an expected failure too. A region that misses over 39 versions loses its work, as P3 demands: `LateRegion.KnownBugItsWorkCounts*`.
+Samples whose work counts for under a half [are dealt once more](../true-books.md), and that page says why the closing version still counts toward age.
