@@ -17,4 +17,8 @@ Such a set now stays handed out. The site first learned that by opening the set,
 **Not built.** To carry each file's last batch into the next file would keep the stream shared. But it needs the state of each map, from a worker's process.
 To refuse every batched map would end sharing for nearly all tokenized streams.
 
-**Cost.** Sites may repeat rows of such a stream. The count stops at 8,192 rows, so a map that packs large files still drops one more rest for each file, as it does for each batch.
+**Large files.** The count stopped at 8,192 rows, so a map that packed large files still dropped one more rest for each file, unseen. The callback now gives the map one batch whole, and again in threes.
+If that yields fewer rows, it raises an error, and naming the set accepts the loss. `copied_streams.py` tests that. To merge a file's last batch into the one before would drop no more rests than the whole stream does.
+But it needs either a count of the file's rows first, or a copy of the library's private batching.
+
+**Cost.** Sites may repeat rows of a stream with `drop_last_batch`. A script that packs as `run_clm` does needs one more argument.

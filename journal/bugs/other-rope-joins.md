@@ -13,6 +13,6 @@ The scale is logarithmic, because Llama 3's scaling changes only frequencies und
 
 **Tables that are no buffers.** Megatron-Core keeps its frequencies in a plain attribute, which wasn't compared. One named `inv_freq` now is, and Megatron-Core's takes the name that transformers gives it. Comparing every plain tensor would refuse models that cache their last attention maps.
 
-**What is left.** A run that began under 0.3.0 has no such fingerprints, and only warns. `test_another_rope_is_refused_by_a_run_of_release_0_3` is expected to fail.
+**Runs of 0.3.0** have no such fingerprints, and at first only warned. They now refuse a table that differs as a whole, so another context length may need `local=` there: `test_another_rope_is_refused_by_a_run_of_release_0_3`.
 
 **Tests.** `test_another_rope_is_refused_but_not_another_context_or_type` and `test_a_table_that_is_no_buffer_is_compared_too`.

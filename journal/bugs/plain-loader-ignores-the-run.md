@@ -9,7 +9,7 @@
 **Fix.** The time from an epoch's start to its first batch counts too. If the Trainer has batches though nothing has read the run's samples, the callback raises. It costs nothing.
 
 **On several ranks,** every rank got the same batch from such a loader, so each row was trained once on each rank. An independent test of the fix saw that.
-The callback can't know how a loader of the user's is meant to be split, so it now leaves that loader alone, and warns.
-Its ranks may be meant to split each batch, or to share it, as tensor-parallel ones do. `test_a_plain_loader_on_two_ranks_gets_the_runs_samples` is expected to fail.
+The callback first left such a loader alone, and warned. But its ranks may be meant to split each batch, or to share it, as tensor-parallel ones do, so it now raises an error that offers both.
+A `DistributedSampler` over the site's ranks says how the loader is split, and gets the run's samples. `own_loader.py` tests both.
 
 **Tests.** `test_a_plain_loader_with_workers_gets_the_runs_samples`, the test after it, and the end of `streaming_trainer.py`.

@@ -1,4 +1,4 @@
-# Two Trainers shared a set, but numbered its files differently (partly open)
+# Two Trainers shared a set, but numbered its files differently
 
 **Found by** an independent test of the clients. Numbering a shuffled stream's files by their names had caused it.
 
@@ -20,10 +20,8 @@ A site is refused only if both differ. Names alone would refuse a sound copy wit
 An independent test of that fix had sound copies refused, whose rows held their site's folder. A name was read from all of a source's fields, and so had a table's rows or the site's download settings in it. For a table of a million rows, that also took 19 s and 1.4 GB.
 An object of the package `datasets` now counts only by the path that it wraps. A table's shards have no names, and count as listed.
 
-**What is left.** A renamed copy with the first site's list and seed is refused, though 0.3.0 took it: `test_a_renamed_copy_that_is_listed_and_shuffled_alike_may_train` is expected to fail. Numbering by the list would let it in, but that was the first fix, which lost rows.
-A named stream from `to_iterable_dataset` is never refused, since its shards have no names. An independent test shuffled the table with a seed for each site, and lost 163 of 640 rows.
-Going by the rows alone would refuse the tables with a site's own paths again. `test_a_named_table_whose_rows_are_in_another_order_is_refused` is expected to fail.
-Sites aren't told apart either if their orders differ only outside the eight files, or if one name stands for other files at each site. A set that 0.3.0 began has no likeness, and so no check.
+**Fourth fix.** That left three gaps. A renamed copy with the first site's list was refused. A named table that each site had shuffled lost 163 of 640 rows. And orders that differed only outside the eight files passed.
+[A survey](../sets-are-content.md#streams) now covers every file, and a copy that is refused by its names tries its own list next. `copied_streams.py` tests all three. Files behind URLs, and sets that an earlier release began, keep the older check.
 
 **Tests.** `shuffled_streams.py`, whose sites now differ in their folders and widths. It also undoes nested shuffles of joined streams. `named_streams.py` tries 80 pairs of copies.
 

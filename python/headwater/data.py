@@ -6,7 +6,7 @@ from numbers import Integral, Real
 from typing import Any
 
 from headwater.errors import HeadwaterError
-from headwater.samples.content import digest_in_worker, digest_of_rows, sample_of_file
+from headwater.samples.content import FileSamples, content_of, digest_in_worker
 from headwater.samples.likeness import NO_LIKENESS, Likeness
 from headwater.settings import FilePath
 
@@ -38,6 +38,8 @@ class Data:
         block: The order keeps so many consecutive samples together. With `size`, it has no shuffle.
         weight: The set's part in a mixture. A dict gives it at some of the run's steps. It is
             linear between those, and level outside them.
+        check: Whether a Trainer compares its rows with those of the set's first site. Turn it off
+            for rows that hold a site's own paths.
         likeness: `of` sets it. Sites also share a set if their rows differ only by rounding.
     """
 
@@ -49,6 +51,7 @@ class Data:
     seed: int = 0
     block: int = 1
     weight: float | Mapping[int, float] = 1
+    check: bool = True
     likeness: Likeness = field(default=NO_LIKENESS, compare=False, repr=False)
 
     def __post_init__(self) -> None:
@@ -67,7 +70,7 @@ class Data:
     def of(
         cls, rows: Any, name: str = "data", *, in_worker: bool = False, **options: Any
     ) -> "Data":
-        """Of an array, a list or a map-style data set. Its content is a digest of some rows.
+        """Of an array, a list or a map-style data set. It reads the rows, up to about 1 GiB.
 
         With `in_worker`, a DataLoader's worker reads those. A data set that opens its files at the
         first read needs that, or the workers of your own loader would all share them.
@@ -77,17 +80,16 @@ class Data:
                 f"a {type(rows).__name__} has no rows by index. For a stream, use site.stream"
             )
         check_count("a data set's size", len(rows))
-        content, likeness = (
-            digest_in_worker(rows) if in_worker else digest_of_rows(rows.__getitem__, len(rows))
-        )
+        content, likeness = (digest_in_worker if in_worker else content_of)(rows)
         return cls(name, len(rows), content=content, likeness=likeness, **options)
 
     @classmethod
     def of_files(cls, paths: Sequence[FilePath], name: str = "files", **options: Any) -> "Data":
         """Each file is one sample. Sites may keep them anywhere, but list them in one order."""
         check_count("the number of files", len(paths))
-        content, _ = digest_of_rows(lambda index: sample_of_file(paths[index]), len(paths))
-        return cls(name, len(paths), content=content, **options)
+        content, likeness = content_of(FileSamples(paths))
+        only_survey = NO_LIKENESS._replace(survey=likeness.survey)
+        return cls(name, len(paths), content=content, likeness=only_survey, **options)
 
     @property
     def weights(self) -> Mapping[int, float]:

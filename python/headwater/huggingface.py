@@ -3,6 +3,7 @@
 import dataclasses
 import inspect
 import logging
+import math
 import sys
 import traceback
 from collections.abc import Callable, Mapping
@@ -23,6 +24,7 @@ from headwater.data import Data, Default
 from headwater.errors import HeadwaterError, RefusedError
 from headwater.events import say
 from headwater.pytorch import TorchSite, join
+from headwater.pytorch.feeding.epochs import Epochs
 from headwater.pytorch.feeding.loaders import LeasedLoader
 from headwater.pytorch.feeding.reseeding import reseed_process, reshuffle
 from headwater.pytorch.steps.schedules import AsBuilt
@@ -50,7 +52,8 @@ class HeadwaterCallback(TrainerCallback):
     """Joins when training begins, and leaves when it ends.
 
     The run hands out the training data. The site's schedule follows the run, and it ends when
-    the run has made `max_steps` steps after `start_step`. It reports its tokens and its loss.
+    the run has made `max_steps` steps after `start_step`, or else `num_train_epochs` passes over
+    the data. It reports its tokens and its loss.
     Checkpoints carry the newest version seen. `options` are those of `headwater.join`.
 
     Members share a data set if it has the same content. `data` describes the set in place of that,
@@ -76,6 +79,8 @@ class HeadwaterCallback(TrainerCallback):
         is_endless = data and isinstance(data.passes, Default)  # Only max_steps ends the job.
         self._data = dataclasses.replace(data, passes=None) if data and is_endless else data
         self._leased: LeasedLoader | None = None
+        self._epochs: Epochs | None = None
+        self._own_start: int | None = None  # The Trainer's step, if the job makes its own epochs.
         _watch_schedulers()
         self.site: TorchSite | None = None
         self._hub = hub
@@ -100,7 +105,7 @@ class HeadwaterCallback(TrainerCallback):
         earlier = callbacks.pop(type(self).__name__, {})  # As release 0.1 saved it.
         saved = callbacks.get(STATE_KEY, earlier)
         built = _as_built.pop(scheduler := _unwrapped(given["lr_scheduler"]), None)
-        if state.global_step and self._is_new_phase(saved):
+        if is_new_phase := bool(state.global_step) and self._is_new_phase(saved):
             if not built:
                 raise HeadwaterError(
                     "the checkpoint has replaced this phase's learning rates, and the callback "
@@ -111,21 +116,22 @@ class HeadwaterCallback(TrainerCallback):
         site = self.site = join(given["model"], given["optimizer"], self._hub, **options)
         self._cleanup.callback(site.close)
 
-        self._last_step = state.max_steps
-        step = self._follow_run(site, given["lr_scheduler"])
-        if step >= self._last_step * (1 if state.global_step else FINISHED_SHARE):
-            self._cleanup.close()
-            raise HeadwaterError(
-                f"this job ends at the run's step {self._start_step + self._last_step}, and the "
-                f"run has already made {site.first_step}. For a new phase with a schedule of its "
-                f"own, give every member HeadwaterCallback(start_step={site.first_step}). To make "
-                "the old schedule longer, raise max_steps"
-            )
         # A member that starts again with no checkpoint must not repeat its random numbers.
         self._first_step = saved.get("first_step", 0) if state.global_step else site.first_step
         seed = hash((site.seed, self._first_step))
         reseed_process(seed)
-        self._direct_loader(site, given["train_dataloader"], seed)
+        self._last_step, self._epochs, self._own_start = state.max_steps, None, None
+        if args.max_steps < 0 and self._data is False:
+            self._own_start = state.global_step if is_new_phase else saved.get("own_start", 0)
+        try:
+            if args.max_steps >= 0:  # A finished run should get no set.
+                self._check_unfinished(site, state)
+            self._direct_loader(site, given["train_dataloader"], seed)
+            if args.max_steps < 0:
+                self._check_unfinished(site, state)
+        except HeadwaterError:
+            self._cleanup.close()
+            raise
         self._wrap("get_batch_samples", self._get_batches_until_end)
         self._wrap("training_step", self._training_step)
         self._wrap("_finalize_training", partial(self._finalize_training, loop))
@@ -168,19 +174,38 @@ class HeadwaterCallback(TrainerCallback):
     def _is_data_over(self) -> bool:
         return bool(self._leased and self._leased.is_over)
 
+    def _check_unfinished(self, site: TorchSite, state: TrainerState) -> None:
+        step = self._follow_run(site, self._trainer.lr_scheduler)
+        if self._epochs:
+            is_over, longer = self._epochs.are_over, "num_train_epochs"
+            found = "the run has already made this job's epochs"
+        else:
+            is_over = step >= self._last_step * (1 if state.global_step else FINISHED_SHARE)
+            is_over, longer = is_over and self._own_start is None, "max_steps"
+            found = (
+                f"this job ends at the run's step {self._start_step + self._last_step}, and the "
+                f"run has already made {site.first_step}"
+            )
+        if is_over:
+            raise HeadwaterError(
+                f"{found}. For a new phase with a schedule of its own, give every member "
+                f"HeadwaterCallback(start_step={site.first_step}). To make the old schedule "
+                f"longer, raise {longer}"
+            )
+
     def _warn_of_passes(self, site: TorchSite, state: TrainerState) -> None:
         if site._rank or not (self._leased and self._leased.has_end):
             return
         if self._is_data_over:
             if not site._steps:
                 say(logging.WARNING, "this job has made no step, since the data's passes are over")
-        elif self._leased.has_more and state.global_step >= state.max_steps:
+        elif not self._epochs and self._leased.has_more and state.global_step >= state.max_steps:
             say(logging.WARNING, "max_steps has ended this job before the data's last pass")
 
     def _was_outrun(self, site: TorchSite) -> bool:
         """Whether others ended the run while this site was busy, as with a long evaluation."""
         has_ended = site.progress.steps - self._start_step >= FINISHED_SHARE * self._last_step
-        has_ended |= self._is_data_over
+        has_ended = self._is_data_over or (has_ended and not self._epochs)
         return has_ended and any(each.is_stale for each in site.receipts[-1:])
 
     def _is_new_phase(self, saved: Mapping[str, Any]) -> bool:
@@ -193,8 +218,13 @@ class HeadwaterCallback(TrainerCallback):
     def _direct_loader(self, site: TorchSite, loader: object, seed: int) -> None:
         self._cleanup.callback(setattr, self, "_leased", None)
         if self._data is not False:
-            per_step = self._trainer.args.gradient_accumulation_steps
-            self._leased = LeasedLoader(site, loader, self._data, self._cleanup, per_step)
+            args, data = self._trainer.args, self._data
+            epochs = 0 if args.max_steps >= 0 else (data and data.passes) or args.num_train_epochs
+            terms = args.gradient_accumulation_steps, math.ceil(epochs), self._start_step
+            self._leased = LeasedLoader(site, loader, data, self._cleanup, *terms)
+            if epochs:
+                self._epochs = Epochs(site, self._leased, self._trainer, epochs, self._start_step)
+                self._last_step = self._epochs.steps
         if (leased := self._leased) and leased.is_leased:
             self._wrap("_run_epoch", partial(self._run_leased_epoch, leased))
             self._wrap("get_batch_samples", partial(self._get_leased_batches, leased))
@@ -210,6 +240,7 @@ class HeadwaterCallback(TrainerCallback):
         if site := self.site:
             own = {"site": site.state_dict(), "seed": site.seed, "first_step": self._first_step}
             callbacks[STATE_KEY] = own | {"start_step": self._start_step}
+            callbacks[STATE_KEY]["own_start"] = self._own_start or 0
 
     def _count(self, batches: list[torch.Tensor | int | None]) -> None:
         """Comes before the optimizer's step, with the tokens of each of its batches."""
@@ -235,6 +266,10 @@ class HeadwaterCallback(TrainerCallback):
         scheduler = _unwrapped(scheduler)  # The Trainer steps it only once.
         by_metric = isinstance(scheduler, ReduceLROnPlateau) or hasattr(scheduler, "patience")
         followed = None if by_metric else scheduler
+        if self._epochs:
+            return self._epochs.follow(followed)
+        if self._own_start is not None:
+            return int(self._trainer.state.global_step - self._own_start)
         return site.catch_up(followed, start=self._start_step, end=self._last_step)
 
     def _wrap(self, name: str, wrapper: Callable[..., Any]) -> None:
@@ -250,6 +285,8 @@ class HeadwaterCallback(TrainerCallback):
         assert self.site
         trainer, state = self._trainer, self._trainer.state
         left = self._last_step - self._follow_run(self.site, trainer.lr_scheduler)
+        if self._epochs and self._epochs.are_whole:  # The run's count is exact, and the step isn't.
+            left = max(2, left)
         state.max_steps = state.global_step + max(0, left)
         if left > 0:
             found = method(*given, **named)

@@ -7,6 +7,8 @@
 #include <cmath>
 #include <utility>
 
+#include "data/survey.h"
+
 namespace headwater::data {
 namespace {
 
@@ -15,14 +17,6 @@ constexpr int kLongestSketch = 16;
 constexpr unsigned kRounds = 8;
 // Narrower halves give a visibly uneven shuffle.
 constexpr unsigned kLeastHalfBits = 3;
-
-// SplitMix64's step.
-constexpr std::uint64_t Mix(std::uint64_t number) {
-  number += 0x9e3779b97f4a7c15;
-  number = (number ^ (number >> 30U)) * 0xbf58476d1ce4e5b9;
-  number = (number ^ (number >> 27U)) * 0x94d049bb133111eb;
-  return number ^ (number >> 31U);
-}
 
 }  // namespace
 
@@ -44,13 +38,21 @@ Status CheckSet(const proto::DataSet& set) {
     return fault(fmt::format("a data set's sketch has {} numbers; the limit is {}",
                              set.sketch_size(), kLongestSketch));
   }
+  const proto::DataSurvey& survey = set.survey();
+  if (std::cmp_greater(survey.sums_size(), kSurveySums) ||
+      std::cmp_greater(std::max(survey.rows_size(), survey.stretches_size()), kMostMarks)) {
+    return fault("a data set's survey is too long");
+  }
   return {};
+}
+
+bool AreNear(const Sums& one, const Sums& other) {
+  return std::ranges::equal(one, other, [](double a, double b) { return std::abs(a - b) <= 1; });
 }
 
 bool AreAlike(const proto::DataSet& one, const proto::DataSet& other) {
   return one.outline() != 0 && one.outline() == other.outline() && one.size() == other.size() &&
-         std::ranges::equal(one.sketch(), other.sketch(),
-                            [](double a, double b) { return std::abs(a - b) <= 1; });
+         AreNear(one.sketch(), other.sketch());
 }
 
 Order::Order(const proto::DataSet& set)

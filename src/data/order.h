@@ -20,7 +20,18 @@ constexpr std::uint64_t MostPasses(std::uint64_t size) { return kOutside / size;
 
 inline Ranges InPasses(const Spans& places) { return Ranges(places).Within(Span{0, kOutside}); }
 
+// SplitMix64's step.
+constexpr std::uint64_t Mix(std::uint64_t number) {
+  number += 0x9e3779b97f4a7c15;
+  number = (number ^ (number >> 30U)) * 0xbf58476d1ce4e5b9;
+  number = (number ^ (number >> 27U)) * 0x94d049bb133111eb;
+  return number ^ (number >> 31U);
+}
+
 Status CheckSet(const proto::DataSet& set);
+using Sums = google::protobuf::RepeatedField<double>;
+// Whether they differ by 1 at most in each number.
+[[nodiscard]] bool AreNear(const Sums& one, const Sums& other);
 // Whether they have the same data, but for rounding.
 [[nodiscard]] bool AreAlike(const proto::DataSet& one, const proto::DataSet& other);
 

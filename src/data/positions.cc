@@ -6,6 +6,7 @@
 #include "data/fronts.h"
 #include "data/joint_fronts.h"
 #include "data/order.h"
+#include "data/survey.h"
 
 namespace headwater::data {
 namespace {
@@ -143,11 +144,22 @@ Ranges Positions::Finish(std::uint32_t region, const proto::DataDone& done) {
 
 bool Positions::Declare(const proto::DataSet& spec) {
   if (!CheckSet(spec).ok()) return false;
-  if (!NumberOf(spec.key()) && (sets_.size() >= kMostSets || Alike(spec) != nullptr)) return false;
-  const auto [number, is_new] = numbers_.try_emplace(spec.key(), sets_.size());
-  if (is_new) sets_.emplace_back(SetPositions{.spec = spec}).spec.set_passes(0);
-  SetPositions& set = sets_[number->second];
-  if (spec.passes() <= set.spec.passes() || spec.size() != set.spec.size()) return false;
+  if (!NumberOf(spec.key())) {
+    if (sets_.size() >= kMostSets || Alike(spec) != nullptr || Rival(spec) != nullptr) return false;
+    SetPositions added{.spec = spec};
+    added.spec.set_passes(0);
+    // A later phase may have the same rows as a set of its own.
+    for (const SetPositions& other : sets_) {
+      if (HaveSameRows(other.spec, spec)) added.barred_samples.Add(other.barred_samples);
+    }
+    numbers_.emplace(spec.key(), sets_.size());
+    sets_.push_back(std::move(added));
+  }
+  SetPositions& set = sets_[numbers_.at(spec.key())];
+  if (spec.passes() <= set.spec.passes() || spec.size() != set.spec.size() ||
+      HaveOtherRows(spec, set.spec)) {
+    return false;
+  }
   const std::uint64_t first = set.end();
   set.spec.set_passes(spec.passes());
   set.free.Add(Span{first, set.end()});
@@ -266,6 +278,12 @@ std::optional<std::uint32_t> Positions::NumberOf(std::uint64_t key) const {
 const proto::DataSet* Positions::Alike(const proto::DataSet& spec) const {
   const auto found = std::ranges::find_if(
       sets_, [&spec](const SetPositions& set) { return AreAlike(set.spec, spec); });
+  return found == sets_.end() ? nullptr : &found->spec;
+}
+
+const proto::DataSet* Positions::Rival(const proto::DataSet& spec) const {
+  const auto found = std::ranges::find_if(
+      sets_, [&spec](const SetPositions& set) { return IsRival(spec, set.spec); });
   return found == sets_.end() ? nullptr : &found->spec;
 }
 

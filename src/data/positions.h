@@ -79,6 +79,8 @@ class Positions {
   [[nodiscard]] std::optional<std::uint32_t> NumberOf(std::uint64_t key) const;
   // Null if no set has the same data as this one, but for rounding.
   [[nodiscard]] const proto::DataSet* Alike(const proto::DataSet& spec) const;
+  // Null unless this one may be another copy of a set, as in IsRival.
+  [[nodiscard]] const proto::DataSet* Rival(const proto::DataSet& spec) const;
   // Of the last manifest that it has followed, and the last with the whole state or a slice.
   [[nodiscard]] std::uint64_t index() const { return index_; }
   [[nodiscard]] std::uint64_t whole_at() const { return whole_at_; }

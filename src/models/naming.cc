@@ -27,7 +27,9 @@ Naming Naming::Of(const std::set<std::string>& saved, const std::vector<TensorSp
   for (const std::string& name : saved) {
     if (name == FirstComponent(name) + first) wrapped.push_back({"", FirstComponent(name)});
   }
-  std::vector<Naming> namings{{}, {FirstComponent(first), ""}};
+  std::vector<Naming> namings(1);
+  for (std::size_t dot = first.find('.'); dot != std::string::npos; dot = first.find('.', dot + 1))
+    namings.push_back({first.substr(0, dot + 1), ""});
   // A file with several such modules doesn't say which one is meant.
   if (wrapped.size() == 1) namings.push_back(wrapped[0]);
   return std::ranges::max(namings, {}, [&](const Naming& naming) {

@@ -11,6 +11,7 @@ namespace headwater {
 
 // Publishers save a base model with or without the module that a task's model wraps it in, such as
 // GPT-2's "transformer". So the names may differ by one first component, the same for all tensors.
+// A site's own wrappers may add several.
 struct Naming {
   // The one that finds the most parameters. Names as they are win a tie.
   static Naming Of(const std::set<std::string>& saved, const std::vector<TensorSpec>& tensors);

@@ -19,10 +19,10 @@ def run(tmp_path):
         yield started
 
 
-def train(run, steps=None, name="rows", size=200):
+def train(run, steps=None, name="rows", size=200, **options):
     """Returns the samples, and the version that has the last of them."""
     tally = Tally(run, 200)
-    tally.train(islice(tally.site.batches(Data(name, size), 4), steps))
+    tally.train(islice(tally.site.batches(Data(name, size, **options), 4), steps))
     tally.site.leave()
     return tally.trained, objects("data", run.folder)[0]["version"]
 
@@ -60,7 +60,7 @@ def test_samples_are_barred_by_index_and_mistakes_are_named(run):
     assert "has no data set" in refusal("data", "skip", run.folder, "--samples=1")
     name = "web\x1b[2J"
     first, _ = train(run, 1, name)
-    train(run, 1, name, size=100)
+    train(run, 1, name, size=100, content=b"other")
     assert "\x1b" not in output("data", run.folder)
     assert [line["name"] for line in objects("data", run.folder)] == [name, name]
     site = "--credentials", run.options()["credentials"]

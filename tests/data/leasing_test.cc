@@ -245,13 +245,20 @@ TEST(Leases, AMixtureOfManySetsHasNoWaitsAndNoRepeats) {
   }
 }
 
-TEST(Leases, SetsOfOneNameAndOtherContentAreNotSplit) {
+TEST(Leases, SetsOfOtherContentAreNotSplitAndOneNameAndSizeIsOneSet) {
   LeasedRun run({});
-  for (const char* content : {"ours", "theirs"}) {
-    run.AddSite(0, 0.1, {.sets = {{.name = "train", .content = content, .size = 500}}, .batch = 4});
-  }
+  const auto add = [&run](const char* name, const char* content) {
+    return &run.AddSite(0, 0.1,
+                        {.sets = {{.name = name, .content = content, .size = 500}}, .batch = 4});
+  };
+  add("train", "ours");
+  add("other", "theirs");
   ASSERT_TRUE(run.Finish(30));
   for (const auto& site : run.sites()) EXPECT_EQ(site.trained, 500U);
+  LeasedRun::Site* copy = add("train", "reordered");
+  run.RunFor(5);
+  EXPECT_FALSE(copy->mixture.IsReady(copy->stock, 0).ok());
+  EXPECT_EQ(copy->trained, 0U);
 }
 
 TEST(Leases, ASiteThatAsksForMorePassesReopensASet) {

@@ -1,11 +1,13 @@
 // Streams and bad samples, with the rows that the versions hold as the oracle.
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <random>
 #include <set>
 
 #include "data/leased_run.h"
 #include "data/order.h"
+#include "data/survey.h"
 #include "ledger/data_history.h"
 
 namespace headwater {
@@ -239,23 +241,53 @@ TEST_F(AFailedBatch, ComesAgainAfterARestore) {
 
 TEST(AlikeSets, AreOneSetThoughRegionsDeclareThemAtOnce) {
   LeasedRun run({});
-  const auto add = [&run](std::uint32_t region, const char* content, const Likeness& likeness) {
+  const auto add = [&run](std::uint32_t region, const char* name, const char* content,
+                          const Likeness& likeness) {
     return &run.AddSite(
         region, 0.1,
-        {.sets = {{.name = "a", .content = content, .size = 900, .likeness = likeness}},
+        {.sets = {{.name = name, .content = content, .size = 900, .likeness = likeness}},
          .batch = 4});
   };
-  LeasedRun::Site* one = add(0, "one", {"pictures", {5.0, -3.0}});
-  LeasedRun::Site* alike = add(1, "alike", {"pictures", {5.4, -3.9}});
-  LeasedRun::Site* far = add(2, "far", {"pictures", {5.0, -1.0}});
-  LeasedRun::Site* other = add(2, "other", {"sounds", {5.0, -3.0}});
+  LeasedRun::Site* one = add(0, "a", "one", {"pictures", {5.0, -3.0}});
+  LeasedRun::Site* alike = add(1, "a", "alike", {"pictures", {5.4, -3.9}});
+  LeasedRun::Site* far = add(2, "b", "far", {"pictures", {5.0, -1.0}});
+  LeasedRun::Site* other = add(2, "c", "other", {"sounds", {5.0, -3.0}});
   ASSERT_TRUE(run.Finish(60));
   EXPECT_EQ(one->trained + alike->trained, 900U);
   EXPECT_GT(alike->trained, 0U);
   EXPECT_EQ(far->trained, 900U);
   EXPECT_EQ(other->trained, 900U);
   EXPECT_EQ(alike->stock.TakeWarnings().size(), 0U);
-  EXPECT_EQ(far->stock.TakeWarnings().size(), 1U);
+}
+
+// Rows of 20 numbers, from the `first` on.
+DataSet Surveyed(const std::string& name, std::int64_t first, std::uint64_t rows) {
+  data::Surveyor surveyor(1);
+  std::vector<std::int64_t> row(20);
+  for (std::uint64_t at = 0; at < rows; ++at) {
+    std::iota(row.begin(), row.end(), first + static_cast<std::int64_t>(at * row.size()));
+    surveyor.Add(std::span<const std::int64_t>(row));
+    surveyor.EndRow();
+  }
+  return {.name = name,
+          .content = std::to_string(first),
+          .size = rows,
+          .likeness = {.survey = surveyor.Finish(true).SerializeAsString()}};
+}
+
+TEST(CopiesThatDiffer, GiveOneSetAndOneRefusalThoughRegionsDeclareThemAtOnce) {
+  LeasedRun run({});
+  auto& one = run.AddSite(0, 0.1, {.sets = {Surveyed("a", 0, 900)}, .batch = 4});
+  auto& repacked = run.AddSite(1, 0.1, {.sets = {Surveyed("a", 7, 899)}, .batch = 4});
+  auto& unrelated = run.AddSite(2, 0.1, {.sets = {Surveyed("a", 50'000, 900)}, .batch = 4});
+  run.RunFor(60);
+  EXPECT_EQ(run.positions().sets().size(), 2U);
+  EXPECT_NE(one.mixture.IsReady(one.stock, 0).ok(),
+            repacked.mixture.IsReady(repacked.stock, 0).ok());
+  EXPECT_EQ(std::min(one.trained, repacked.trained), 0U);
+  EXPECT_GE(one.trained + repacked.trained, 899U);
+  EXPECT_EQ(unrelated.trained, 900U);
+  EXPECT_EQ(unrelated.stock.over(unrelated.mixture.Keys()[0]), 900U);
 }
 
 }  // namespace

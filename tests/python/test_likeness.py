@@ -1,16 +1,18 @@
 """Sites whose rows differ only by rounding share a set, and no other sites do."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 from command import objects
-from headwater import Data
-from known_bug import known_bug
+from headwater import Data, RefusedError
+from headwater.samples import content
 from tally import Tally
 
 
 def sets_after(run, *all_rows):
-    for rows in all_rows:
-        Tally(run, 1).site.batches(Data.of(rows), 1)
+    for number, rows in enumerate(all_rows):
+        Tally(run, 1).site.batches(Data.of(rows, f"set {number}"), 1)
     return len(objects("data", run.folder))
 
 
@@ -63,24 +65,94 @@ def test_large_whole_numbers_and_precise_ones_count_exactly(run):
 
 
 def test_a_second_set_of_one_name_and_size_is_remarked_on(run, caplog):
-    assert sets_after(run, [1, 2, 3], [1, 2, 4]) == 2
+    for rows in [1, 2, 3], [4, 5, 6]:
+        Tally(run, 1).site.batches(Data.of(rows), 1)
+    assert len(objects("data", run.folder)) == 2
     assert caplog.text.count('already has a data set "data"') == 1
 
 
 def test_likeness_is_the_same_in_every_release():
-    outline, sketch = Data.of([{"x": np.arange(n) / 3, "y": n / 7} for n in range(9)]).likeness
+    outline, sketch, survey = Data.of(
+        [{"x": np.arange(n) / 3, "y": n / 7} for n in range(9)]
+    ).likeness
     assert outline.hex() == "5346f79b52e00dcb482f14913e935c20"
     assert sketch[:2] == pytest.approx((-267479365134.26, -1402360556884.01), abs=0.1)
+    assert survey[:9].hex() == "0943a76db8e01b01ca"
 
 
-def test_rows_in_another_order_are_the_same_set(run):
-    sets = sets_after(run, [1, 2, 3], [3, 2, 1])
-    with known_bug("sites would need each other's order"):
-        assert sets == 1
+def packed(tokens, width, skipped=0):
+    return [{"input_ids": tokens[at : at + width].tolist()} for at in range(skipped, 6000, width)]
 
 
-def test_large_sets_that_differ_in_one_row_are_two_sets(run):
-    rows = np.arange(100_000)
-    sets = sets_after(run, rows, np.where(rows == 417, 0, rows))
-    with known_bug("only some rows are read"):
-        assert sets == 2
+TOKENS, NUMBERS = np.random.default_rng(0).integers(0, 500, (2, 6000)), np.arange(100_000)
+COPIES = {
+    "another order": ([1, 2, 3], [3, 2, 1]),
+    "one other row": (NUMBERS, np.where(NUMBERS == 417, 0, NUMBERS)),
+    "one other float": (NUMBERS / 7, np.where(NUMBERS == 417, 0, NUMBERS / 7)),
+    "two exchanged rows": (-NUMBERS, -np.r_[NUMBERS[:417], 418, 417, NUMBERS[419:]]),
+    "fewer rows": ([f"text {n}" for n in range(500)], [f"text {n}" for n in range(3, 500)]),
+    "packed from another place": (packed(TOKENS[0], 16), packed(TOKENS[0], 16, 21)),
+    "packed to another width": (packed(TOKENS[1], 16), packed(TOKENS[1], 100)),
+}
+
+
+def test_a_copy_that_differs_is_refused_until_it_has_a_name(run):
+    for name, (rows, copy) in COPIES.items():
+        with Tally(run, 1).site as first, Tally(run, 1).site as second:
+            first.batches(Data.of(rows, name), 1)
+            sets = len(objects("data", run.folder))
+            with pytest.raises(RefusedError, match=r"another copy.*headwater\.Data\("):
+                second.batches(Data.of(copy, name, passes=2), 1)
+            assert [each["passes"] for each in objects("data", run.folder)] == [1] * sets, name
+            assert next(iter(second.batches(Data(f"own {name}", len(copy)), 1)))
+
+
+def test_unrelated_sets_need_no_names_though_they_have_the_same_masks_and_prompt(run):
+    def rows_of(seed):
+        random = np.random.default_rng(seed)
+        texts = (np.r_[TOKENS[1, :300], random.integers(0, 500, 12)] for _ in range(200 + seed))
+        return [{"ids": each, "flags": random.integers(0, 2, 3000)} for each in texts]
+
+    for seed in range(3):
+        Tally(run, 1).site.batches(Data.of(rows_of(seed)), 1)
+    assert len(objects("data", run.folder)) == 3
+
+
+def test_a_name_stands_for_one_size(run):
+    Tally(run, 1).site.batches(Data("web", 1999), 1)
+    with pytest.raises(RefusedError, match=r"of 1999 samples, and this site's 1997"):
+        Tally(run, 1).site.batches(Data("web", 1997), 1)
+
+
+def test_a_set_that_is_too_large_to_read_is_refused_in_another_order(run, monkeypatch):
+    monkeypatch.setattr(content, "HEAD", 1000)
+    monkeypatch.setattr(content, "WHOLE", 10_000)
+    for _ in range(2):
+        Tally(run, 1).site.batches(Data.of(NUMBERS), 1)
+    with pytest.raises(RefusedError, match="another copy"):
+        Tally(run, 1).site.batches(Data.of(NUMBERS[::-1]), 1)
+
+
+def test_a_set_of_an_earlier_release_keeps_its_key_and_its_done_samples(run):
+    data = Data.of(np.arange(40))
+    first, second = Tally(run, 40), Tally(run, 40)
+    earlier = dataclasses.replace(data, likeness=data.likeness._replace(survey=b""))
+    first.train([next(iter(first.site.batches(earlier, 8)))])
+    first.site.leave()
+    second.train(second.site.batches(data, 8))
+    assert sorted(first.trained + second.trained) == [*range(40)]
+
+
+@pytest.mark.parametrize("kind", ["u2", "f4", "c8", "?"])
+def test_an_array_has_the_survey_of_the_list_of_its_rows(kind):
+    rows = (np.arange(6000).reshape(200, 5, 6) / 3).astype(kind)
+    assert Data.of(rows).likeness == Data.of([*rows]).likeness
+
+
+def test_a_row_that_cannot_be_read_does_not_keep_a_site_out():
+    class Rows(list):
+        def __getitem__(self, index):
+            return 1 // (index - unread) + index
+
+    unread = 5000 * 6181 % 10_000  # The digest's rows lie at that stride, and end before.
+    assert Data.of(Rows(NUMBERS[:10_000])).likeness.survey

@@ -1,4 +1,4 @@
-"""Tells data sets apart by what they hold, without reading all of them."""
+"""Tells data sets apart by what they hold."""
 
 import hashlib
 import itertools
@@ -7,12 +7,14 @@ import os
 import pickle
 import random
 import sys
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from typing import Any
 
 import numpy as np
+import numpy.typing as npt
 
+from headwater._native import Surveyor
 from headwater.errors import HeadwaterError
 from headwater.samples.likeness import Likeness, Sketcher
 from headwater.settings import FilePath
@@ -21,14 +23,88 @@ from headwater.settings import FilePath
 MOST_ROWS = 4096
 MOST_BYTES = 2**24
 FILE_BYTES = 2048  # From a file's start, and from its middle.
+# In Surveyor's amounts. A set is read whole if its head shows that it has no more than 1 GiB of
+# 64-bit numbers.
+HEAD, WHOLE = 2**22, 2**27
+ROWS_AT_ONCE = 64
 
 Content = tuple[bytes, Likeness]
+Array = npt.NDArray[Any]
 
 
-def digest_of_rows(row_at: Callable[[int], object], size: int) -> Content:
+def content_of(rows: Any) -> Content:
+    """Of anything that has rows by index."""
+    digest, likeness = digest_of_rows(rows.__getitem__, len(rows), sketcher := Sketcher())
+    return digest, likeness._replace(survey=survey_of(rows, sketcher.unit))
+
+
+def survey_of(rows: Any, unit: float = 1) -> bytes:
+    """Of all the rows in their order, or of a large set's first ones."""
+    surveyor = Surveyor(unit)
+    with fixed_seeds():
+        read = _survey(surveyor, rows, 0, HEAD)
+        if surveyor.amount() * len(rows) <= WHOLE * read:
+            read = _survey(surveyor, rows, read, 2 * WHOLE)
+    return surveyor.finish(read == len(rows))
+
+
+def _survey(surveyor: Surveyor, rows: Any, first: int, until_amount: int) -> int:
+    """Returns the first row that it hasn't added."""
+    while first < len(rows) and surveyor.amount() < until_amount:
+        if (table := _table_of(rows, first)) is not None:
+            first += surveyor.add_rows(table, until_amount)
+            continue
+        for fields in _rows_from(rows, first):
+            if surveyor.amount() >= until_amount:
+                break
+            for field in fields:
+                (surveyor.add_bytes if isinstance(field, bytes) else surveyor.add)(field)
+            surveyor.end_row()
+            first += 1
+    return first
+
+
+def _table_of(rows: Any, first: int) -> Array | None:
+    """Many rows of a plain array at once."""
+    is_array = type(rows) in (np.ndarray, np.memmap) and rows.dtype.kind in "biufc"
+    torch = sys.modules.get("torch")
+    if not (is_array or (torch and type(rows) is torch.Tensor and rows.layout == torch.strided)):
+        return None
+    [some] = _leaves_of(rows[first : first + 1 + 2**18 // (1 + math.prod(rows.shape[1:]))])
+    numbers: Array = _field_of(some)
+    return numbers.reshape(len(some), numbers.size // len(some))
+
+
+def _rows_from(rows: Any, first: int) -> Iterator[list[Any]]:
+    """The fields of each. One that can't be read has none, and raises when its turn comes."""
+    indices, some = range(first, min(first + ROWS_AT_ONCE, len(rows))), None
+    if type(rows).__module__ == "datasets.arrow_dataset" and rows.format["type"] != "custom":
+        with suppress(Exception):  # It is several times as fast so.
+            some = rows.__getitems__(indices)
+    for index in indices:
+        try:
+            yield [*map(_field_of, _leaves_of(some[index - first] if some else rows[index]))]
+        except Exception:
+            yield []
+
+
+def _field_of(leaf: Any) -> Any:
+    """Bytes, or an array of 64-bit numbers."""
+    if isinstance(leaf, str):
+        return leaf.encode(errors="surrogatepass")
+    if isinstance(leaf, np.ndarray | list | tuple) or type(leaf) in (bool, int, float):
+        kind = (array := np.asarray(leaf)).dtype.kind
+        if kind in "biufc":
+            array = np.stack([array.real, array.imag], -1) if kind == "c" else array
+            return np.ascontiguousarray(array, np.int64 if kind in "biu" else np.float64)
+    return leaf if isinstance(leaf, bytes) else _bytes_of(leaf, Sketcher())
+
+
+def digest_of_rows(
+    row_at: Callable[[int], object], size: int, sketcher: Sketcher | None = None
+) -> Content:
     """Of rows that are spread over the whole set, however few of them it reads."""
-
-    sketcher = Sketcher()
+    sketcher = sketcher or Sketcher()
 
     def bytes_at(index: int) -> bytes:
         row = row_at(index)
@@ -68,7 +144,7 @@ def digest_in_worker(rows: Any, **options: Any) -> Content:
 def _in_worker(_: object) -> Content | HeadwaterError:
     rows = sys.modules["torch"].utils.data.get_worker_info().dataset
     try:
-        return digest_of_rows(rows.__getitem__, len(rows))
+        return content_of(rows)
     except HeadwaterError as error:
         return error
 
@@ -87,6 +163,17 @@ def sample_of_file(path: FilePath) -> tuple[int, bytes, bytes]:
         return size, start, file.read(FILE_BYTES)
 
 
+class FileSamples:
+    def __init__(self, paths: Sequence[FilePath]) -> None:
+        self._paths = paths
+
+    def __len__(self) -> int:
+        return len(self._paths)
+
+    def __getitem__(self, index: int) -> object:
+        return sample_of_file(self._paths[index])
+
+
 @contextmanager
 def fixed_seeds() -> Iterator[None]:
     """Rows that are augmented at random are then the same at every site."""
@@ -103,30 +190,42 @@ def fixed_seeds() -> Iterator[None]:
 
 def _parts_of(value: Any, sketcher: Sketcher | None = None) -> Iterator[bytes]:
     """A sketcher gets the numbers that may have been rounded, and the parts then lack them."""
-    if isinstance(value, Mapping):
+    for leaf in _leaves_of(value):
+        if not (sketcher and isinstance(leaf, set | frozenset) and not leaf):
+            yield _bytes_of(leaf, sketcher)
+
+
+def _bytes_of(leaf: Any, sketcher: Sketcher | None) -> bytes:
+    if isinstance(leaf, np.ndarray):
+        return sketcher.outline_of(leaf) if sketcher else leaf.tobytes()
+    if sketcher and isinstance(leaf, set | frozenset):  # Each process has its own order.
+        return b"\0".join(sorted(b"\0".join(_parts_of(each)) for each in leaf))
+    if sketcher and {*map(type, leaf if isinstance(leaf, list | tuple) else [leaf])} == {float}:
+        return sketcher.outline_of(np.array(leaf))
+    if isinstance(leaf, list | tuple | str | bytes | None) or type(leaf) in (bool, int, float):
+        return ascii(leaf).encode()
+    return pickle.dumps(leaf, protocol=4)
+
+
+def _leaves_of(value: Any) -> Iterator[Any]:
+    """Arrays, lists of numbers, and single things."""
+    if isinstance(value, str | bytes | None) or type(value) in (bool, int, float, set, frozenset):
+        yield value
+    elif isinstance(value, Mapping):
         for key in sorted(value, key=str):
-            yield from _parts_of((key, value[key]), sketcher)
-    elif sketcher and isinstance(value, set | frozenset):  # Each process has its own order.
-        yield from sorted(b"\0".join(_parts_of(each)) for each in value)
-    elif isinstance(value, list | tuple) and not {*map(type, value)} <= {int, float}:
-        for each in value:
-            yield from _parts_of(each, sketcher)
-    elif sketcher and {*map(type, value if isinstance(value, list | tuple) else [value])} == {
-        float
-    }:
-        yield sketcher.outline_of(np.array(value))
-    elif isinstance(value, list | tuple | str | bytes | None) or type(value) in (bool, int, float):
-        yield ascii(value).encode()
+            yield from _leaves_of((key, value[key]))
+    elif isinstance(value, list | tuple):
+        if {*map(type, value)} <= {int, float}:
+            yield value
+        else:
+            yield from itertools.chain.from_iterable(map(_leaves_of, value))
     elif (torch := sys.modules.get("torch")) and torch.is_tensor(value):
         dense = value.detach().cpu().to_dense()
-        array = (dense.double() if dense.is_floating_point() else dense).numpy()
-        yield from _parts_of(array, sketcher)
+        yield (dense.double() if dense.is_floating_point() else dense).numpy()
     elif hasattr(value, "__array__") or hasattr(value, "__array_interface__"):
-        if (array := np.asarray(value)).dtype.hasobject:
-            yield from _parts_of(array.tolist(), sketcher)
-        else:
-            yield sketcher.outline_of(array) if sketcher else array.tobytes()
+        array = np.asarray(value)
+        yield from _leaves_of(array.tolist()) if array.dtype.hasobject else [array]
     elif getattr(value, "__dict__", None):
-        yield from _parts_of(vars(value), sketcher)
+        yield from _leaves_of(vars(value))
     else:
-        yield pickle.dumps(value, protocol=4)
+        yield value

@@ -24,6 +24,7 @@ class Likeness(NamedTuple):
 
     outline: bytes
     sketch: tuple[float, ...]
+    survey: bytes = b""
 
 
 NO_LIKENESS = Likeness(b"", ())
@@ -52,14 +53,18 @@ class Sketcher:
         self._errors.append(NARROW_ERROR if is_narrow else WIDE_ERROR)
         return np.packbits([is_finite, np.isposinf(array), np.isneginf(array)]).tobytes()
 
+    @property
+    def unit(self) -> float:
+        """A value near zero may be a difference of larger ones, so its error is judged by those."""
+        return min(1.0, float(np.abs(np.concatenate(self._arrays or [np.ones(1)])).mean()))
+
     def likeness(self) -> Likeness:
         return Likeness(self._outline.digest(), self._sketch() if self._arrays else ())
 
     def _sketch(self) -> tuple[float, ...]:
         values = np.concatenate(self._arrays)
         errors = np.repeat(self._errors, [len(each) for each in self._arrays])
-        # A value near zero may be a difference of larger ones, so its error is judged by those.
-        unit = min(1.0, float(np.abs(values).mean()))
+        unit = self.unit
         scaled = np.arcsinh(values / unit) / errors / np.sqrt(len(values))
         bits = np.frombuffer(hashlib.shake_128().digest(len(values)), np.uint8)
         sums = (np.where(bits & (1 << at), scaled, -scaled).sum() for at in range(SUMS))

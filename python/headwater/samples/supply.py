@@ -138,6 +138,11 @@ class Supply:
         return [int(each) for each in self._from_first_rank(np.array(done, np.int64))]
 
     @property
+    def progress(self) -> tuple[int, int]:
+        """The first set's DataProgress of data.h. Only the rank that asks knows."""
+        return self._sampler.progress() if self._sampler else (0, 0)
+
+    @property
     def has_likeness(self) -> bool:
         """Whether the run keeps one for the first set. Only the rank that asks knows."""
         return bool(self._sampler and self._sampler.has_likeness(0))

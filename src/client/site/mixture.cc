@@ -8,6 +8,7 @@
 #include "base/digest.h"
 #include "base/try.h"
 #include "data/order.h"
+#include "data/survey.h"
 
 namespace headwater {
 namespace {
@@ -29,7 +30,7 @@ double WeightAt(const std::vector<DataWeight>& weights, double step) {
   return std::lerp(last.weight, next->weight, (step - last.step) / (next->step - last.step));
 }
 
-Result<proto::DataSet> SpecOf(const DataSet& set) {
+Result<proto::DataSet> SpecOf(const DataSet& set, std::uint64_t batch) {
   const auto is_valid = [](const DataWeight& point) {
     return std::isfinite(point.step) && point.weight >= 0 && point.weight <= kLargestWeight;
   };
@@ -44,8 +45,10 @@ Result<proto::DataSet> SpecOf(const DataSet& set) {
                  "a data set needs a name or a content, to tell it from others"};
   }
   proto::DataSet spec;
-  spec.set_key(
-      SeedOf({DigestOf(AsBytes(set.content.empty() ? set.name : set.content)).low, set.size}));
+  if (!spec.mutable_survey()->ParseFromString(set.likeness.survey))
+    return Error{ErrorCode::kInvalid, "a data set's survey is malformed"};
+  spec.set_key(data::KeyOf(set.content.empty() ? set.name : set.content, set.size));
+  spec.set_batch(batch);
   spec.set_name(set.name);
   spec.set_size(set.size);
   spec.set_seed(set.seed);
@@ -85,7 +88,7 @@ Result<Mixture> Mixture::Open(const DataOptions& options, Stock& stock) {
   mixture.least_ = std::min(options.least, options.batch);
   std::vector<proto::DataSet> specs;
   for (const DataSet& set : options.sets) {
-    const Result<proto::DataSet> spec = SpecOf(set);
+    const Result<proto::DataSet> spec = SpecOf(set, options.batch);
     HW_TRY(spec);
     if (std::ranges::count(mixture.parts_, spec->key(), &Part::key) > 0) {
       return Error{
@@ -186,6 +189,8 @@ Result<bool> Mixture::IsReady(Stock& stock, double steps) {
                                "give its files the names and the order of the other sites' files",
                                own.name())};
     }
+    if (data::HaveOtherRows(own, terms.set()))
+      return Error{ErrorCode::kRefused, data::RefusalOfCopy(own, terms.set())};
   }
   return Covers(stock, Plan(stock, steps));
 }

@@ -42,6 +42,7 @@ void Holders::OnClaim(const RankEntry& rank, const proto::DataClaim& claim, doub
       holding.added.clear();
       holding.told_terms.clear();
     }
+    if (set.has_set()) holding.told_terms.clear();  // It may describe the set in a new way.
     if (!is_known || set.asks() != holding.claim.asks()) holding.asked_at = now;
     proto::DataClaim::Set last = std::exchange(holding.claim, set);
     if (!set.has_set()) holding.claim.mutable_set()->Swap(last.mutable_set());

@@ -29,6 +29,7 @@ struct Holding {
   std::optional<Duration> hungry_since;
   std::string told_terms;
   bool told_cut_off = false;
+  std::uint64_t told_over = 0;
 
   // These are as of the last Advance.
   bool rests = false;          // Its loop asks for no batches.

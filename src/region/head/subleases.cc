@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "data/order.h"
+#include "data/survey.h"
 
 namespace headwater::regional {
 namespace {
@@ -78,8 +79,9 @@ void Subleases::Advance(bool granted, Duration round, Instant time) {
   demand.set_patience_s(static_cast<std::uint32_t>(ToSeconds(holders_.patience())));
   for (auto& [key, of_set] : parties) {
     const std::optional<std::uint32_t> number = positions.NumberOf(key);
-    if (!number && std::ranges::all_of(of_set, [](const Party& party) {
-          return party.holding->claim.only_if_known();
+    if (!number && std::ranges::all_of(of_set, [&positions](const Party& party) {
+          const proto::DataClaim::Set& claim = party.holding->claim;
+          return claim.only_if_known() && positions.Alike(claim.set()) == nullptr;
         })) {
       proto::DataTerms terms;
       terms.set_refusal("the run has no such data set");
@@ -97,6 +99,10 @@ void Subleases::Advance(bool granted, Duration round, Instant time) {
     } else if (const proto::DataSet* alike = positions.Alike(most->holding->claim.set())) {
       proto::DataTerms terms;
       *terms.mutable_set() = *alike;
+      Tell(key, terms.SerializeAsString(), of_set);
+    } else if (const proto::DataSet* rival = positions.Rival(most->holding->claim.set())) {
+      proto::DataTerms terms;
+      terms.set_refusal(data::RefusalOfCopy(most->holding->claim.set(), *rival));
       Tell(key, terms.SerializeAsString(), of_set);
     } else if (positions.sets().size() >= data::kMostSets) {
       proto::DataTerms terms;
@@ -193,7 +199,8 @@ void Subleases::ReviewSet(std::uint32_t number, std::vector<Party>& parties,
   asked.set_set(number);
   asked.mutable_unused()->Add(unused.begin(), unused.end());
   *asked.mutable_returning() = data::Encode(store.returning);
-  Tell(set.spec.key(), TermsOf(number, asked.retries()), parties, set.free.empty());
+  const Terms& terms = TermsOf(number, asked.retries());
+  Tell(set.spec.key(), terms.bytes, parties, set.free.empty(), terms.over);
   if (set.PassesOver() == set.spec.passes() && !asked.retries())
     demand.mutable_sets()->RemoveLast();
 }
@@ -222,7 +229,7 @@ void Subleases::PassOn(Ranges failed, std::vector<Party>& parties, proto::DataDe
   *asked.mutable_failed_twice() = data::Encode(twice);
 }
 
-const std::string& Subleases::TermsOf(std::uint32_t number, bool retries) {
+const Subleases::Terms& Subleases::TermsOf(std::uint32_t number, bool retries) {
   const std::span sets(run_.positions->sets());
   const data::SetPositions& set = sets[number];
   Terms& known = terms_[number];
@@ -231,7 +238,7 @@ const std::string& Subleases::TermsOf(std::uint32_t number, bool retries) {
       return other.spec.size() == set.spec.size() && other.spec.name() == set.spec.name();
     });
   } else if (known.index == run_.positions->index() && known.retries == retries) {
-    return known.bytes;
+    return known;
   }
   proto::DataTerms terms;
   *terms.mutable_set() = set.spec;
@@ -241,8 +248,9 @@ const std::string& Subleases::TermsOf(std::uint32_t number, bool retries) {
   *terms.mutable_barred_places() = data::Encode(set.barred_places);
   terms.set_is_over(set.PassesOver() == set.spec.passes() && !retries);
   terms.set_has_namesake(known.has_namesake);
-  known = {known.has_namesake, run_.positions->index(), retries, terms.SerializeAsString()};
-  return known.bytes;
+  known = {known.has_namesake, run_.positions->index(), retries, terms.SerializeAsString(),
+           set.Done().count() + set.skipped.count() + set.failed.count()};
+  return known;
 }
 
 std::vector<Holding*> Subleases::Account(const data::SetPositions& set, std::vector<Party>& parties,
@@ -294,7 +302,7 @@ data::Taker Subleases::TakerOf(const Party& party, const data::SetPositions& set
 }
 
 void Subleases::Tell(std::uint64_t key, const std::string& terms, std::vector<Party>& parties,
-                     bool ending) {
+                     bool ending, std::uint64_t over) {
   for (Party& party : parties) {
     if (!party.holder->Hears(*party.holding)) continue;
     Holding& holding = *party.holding;
@@ -318,9 +326,12 @@ void Subleases::Tell(std::uint64_t key, const std::string& terms, std::vector<Pa
     }
     *allotment.mutable_revoked() = data::Encode(party.revoked);
     *allotment.mutable_added() = data::Encode(party.added);
-    if (std::exchange(holding.told_cut_off, cut_off) == cut_off && allotment.ByteSizeLong() == 0) {
+    const bool has_news = std::exchange(holding.told_cut_off, cut_off) != cut_off;
+    if (std::exchange(holding.told_over, over) == over && !has_news &&
+        allotment.ByteSizeLong() == 0) {
       continue;
     }
+    allotment.set_over(over);
     allotment.set_key(key);
     allotment.set_cut_off(cut_off);
     holding.added.emplace_back(++party.holder->sent, std::move(party.added));

@@ -62,6 +62,7 @@ class Subleases {
     std::uint64_t index = 0;
     bool retries = false;
     std::string bytes;
+    std::uint64_t over = 0;  // As in proto::DataAllotment.
   };
 
   [[nodiscard]] Duration now() const { return clock_ ? clock_->now() : Duration(); }
@@ -73,11 +74,11 @@ class Subleases {
   // `failed` are places that sites have given up on, and no other site holds.
   static void PassOn(data::Ranges failed, std::vector<Party>& parties,
                      proto::DataDemand::Set& asked);
-  const std::string& TermsOf(std::uint32_t number, bool retries);
+  const Terms& TermsOf(std::uint32_t number, bool retries);
   [[nodiscard]] static data::Taker TakerOf(const Party& party, const data::SetPositions& set);
   // `terms` are serialized.
   void Tell(std::uint64_t key, const std::string& terms, std::vector<Party>& parties,
-            bool ending = false);
+            bool ending = false, std::uint64_t over = 0);
 
   RegionId self_;
   Duration silence_;

@@ -58,10 +58,11 @@ def archives_of(site):
     return datasets.IterableDataset.from_generator(rows_in, gen_kwargs={"paths": paths})
 
 
-def is_taken(site, stream, name, workers):
+def is_taken(site, stream, name, workers, check):
     loader = torch.utils.data.DataLoader(stream, num_workers=workers)
     with contextlib.suppress(headwater.RefusedError), contextlib.ExitStack() as undo:
-        return LeasedLoader(site, loader, headwater.Data(name, FILES), undo).is_leased
+        data = headwater.Data(name, FILES, check=check)
+        return LeasedLoader(site, loader, data, undo).is_leased
 
 
 dice = random.Random(0)
@@ -73,12 +74,14 @@ with headwater.join(torch.nn.Linear(2, 2)) as site:
         is_alike = is_sorted and not (shuffles and names == "reversed")
         is_alike |= shuffles and names in ("same", "other")
         can_tell = names in ("same", "in folders") or rows == "same"
-        assert is_taken(site, first, str(case), workers=0), case
-        found = is_taken(site, second, str(case), workers=int(dice.random() < 0.2))
+        is_alike |= shuffles and is_sorted and rows == "same"  # It then counts them as listed.
+        check = rows != "by site"
+        assert is_taken(site, first, str(case), 0, check), case
+        found = is_taken(site, second, str(case), int(dice.random() < 0.2), check)
         assert bool(found) == (is_alike and can_tell), case
     for make, at in itertools.product([table_of, archives_of], range(2)):
-        assert is_taken(site, make(at), make.__name__, workers=0), make
-        assert is_taken(site, make(at).shuffle(seed=at), make.__name__, workers=0), make
+        assert is_taken(site, make(at), make.__name__, 0, check=False), make
+        assert is_taken(site, make(at).shuffle(seed=at), make.__name__, 0, check=False), make
 
 shuffled = StreamFiles(table_of(0).shuffle())
 assert [row for index in shuffled.order for row in shuffled.file(index)] == [*table_of(0)]

@@ -6,7 +6,6 @@ import headwater
 import pytest
 import torch
 from headwater.pytorch.model.tensors import PARAMETER_TYPES
-from known_bug import known_bug
 from local_run import LocalRun
 from loops import RATE, Climber, assert_climbed, first_weights, make_model
 from torch import nn
@@ -85,11 +84,11 @@ def test_another_rope_is_refused_by_a_run_of_release_0_3(run, monkeypatch):
     with monkeypatch.context() as release:
         release.setattr("headwater.pytorch.model.constants._beginning_of", lambda _: [])
         Climber(run, with_rope("frequencies", 5e5)).finish()
-    with (
-        known_bug("that run has no fingerprint of a table's beginning", pytest.fail.Exception),
-        pytest.raises(headwater.RefusedError, match="'rope' has other values"),
-    ):
+    with pytest.raises(headwater.RefusedError, match="'rope' has other values"):
         Climber(run, with_rope("frequencies", 1e4))
+    rounded = with_rope("frequencies", 5e5)
+    rounded.rope = rounded.rope.bfloat16()
+    Climber(run, rounded).climb(2)
 
 
 def test_a_rope_that_follows_each_passs_length_is_compared_as_it_was_built(run):
@@ -232,3 +231,12 @@ def test_no_change_to_a_frozen_tensor_goes_unseen(any_run):
 def test_a_bad_list_of_tensors_is_named(options, complaint):
     with pytest.raises(headwater.HeadwaterError, match=complaint):
         headwater.join(make_model(), **options)
+
+
+def test_the_random_original_of_a_head_that_peft_has_replaced_may_differ(run):
+    for _ in range(2):
+        original = nn.Linear(4, 2).requires_grad_(False)
+        (model := make_model()).add_module("score", nn.ModuleDict({"original_module": original}))
+        climber = Climber(run, model, torch.optim.SGD([model["w"]], RATE))
+        climber.climb(2)
+        climber.finish()

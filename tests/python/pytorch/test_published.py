@@ -213,3 +213,11 @@ def test_a_model_whose_files_lack_or_join_parameters_starts_a_run(tmp_path, kind
         with nullcontext() if is_adapted else refusal:
             join(run, model).site.leave()
         assert_same(model, published)
+
+
+def test_a_model_in_two_wrappers_starts_from_its_own_files_and_comes_back_as_them(tmp_path):
+    (published := gpt(GPT2Model)).save_pretrained(tmp_path / "in")
+    with LocalRun(tmp_path / "run", start_from=tmp_path / "in") as run:
+        join(run, nn.Sequential(nn.ModuleDict({"model": gpt(GPT2Model)}))).site.leave()
+        run.export(to=f"{tmp_path}/out/")
+    assert_same(GPT2Model.from_pretrained(tmp_path / "out"), published)

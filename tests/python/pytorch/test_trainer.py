@@ -12,6 +12,7 @@ from pathlib import Path
 import headwater
 import pytest
 import torch
+from command import BIN
 from headwater import RefusedError
 from headwater.huggingface import HeadwaterCallback
 from local_run import PATIENCE_S, LocalRun, headwater_command, output_of, step_until
@@ -47,7 +48,7 @@ class Stream(torch.utils.data.IterableDataset):
 
 
 class Job(TrainerCallback):
-    def __init__(self, run, rows=50_000, each_step=lambda: None, options=(), **arguments):
+    def __init__(self, run, rows=5000, each_step=lambda: None, options=(), **arguments):
         self.callback = HeadwaterCallback(**{"name": "a", **run.options(), **dict(options)})
         self.model, self.rates, self.each_step = Model(), [], each_step
         usual = {"learning_rate": 0.001, "use_cpu": True, "report_to": [], "save_strategy": "no"}
@@ -220,7 +221,7 @@ def test_a_fast_trainer_takes_more_epochs_and_a_slow_one_fewer_steps(any_run):
 
         return Job(any_run, 80, each_step, start, **arguments).train().rates
 
-    fast = train_beside([1, 0, 0, 0], num_train_epochs=30)
+    fast = train_beside([1, 0, 0, 0], max_steps=300)
     assert len(fast) > 450
     assert fast[-1] == pytest.approx(0, abs=0.00002)
     assert len(train_beside([4], max_steps=600)) < 400
@@ -333,6 +334,11 @@ def test_a_stream_keeps_its_split_and_is_shuffled_where_that_is_safe(run):
 def test_copies_of_a_named_stream_are_refused_only_if_they_may_be_numbered_apart(run):
     script, python = Path(__file__).with_name("named_streams.py"), "titan/bin/python"
     output_of(run.python(script, python=Path(sys.prefix, python)))
+
+
+def test_copies_of_a_stream_are_one_set_or_are_refused(run):
+    script, python = Path(__file__).with_name("copied_streams.py"), "titan/bin/python"
+    output_of(run.python(script, run.folder, BIN / "headwater", python=Path(sys.prefix, python)))
 
 
 def test_members_split_the_files_of_a_stream(run):

@@ -5,11 +5,12 @@ import logging
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, closing, contextmanager, nullcontext
+from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
+from itertools import islice
 from typing import Any
 
 import numpy as np
-from torch.utils.data import BatchSampler, IterableDataset, SequentialSampler
+from torch.utils.data import BatchSampler, DistributedSampler, IterableDataset, SequentialSampler
 
 from headwater.data import Data
 from headwater.errors import HeadwaterError, RefusedError
@@ -17,15 +18,19 @@ from headwater.events import say
 from headwater.pytorch.feeding.chunks import rows_of
 from headwater.pytorch.feeding.stream_files import StreamFiles
 from headwater.pytorch.site import TorchSite
-from headwater.samples.content import Content, digest_in_worker, digest_of_rows
+from headwater.samples.content import Content, content_of, digest_in_worker
 from headwater.samples.files import Files
-from headwater.samples.likeness import Likeness
+from headwater.samples.likeness import NO_LIKENESS, Likeness
 from headwater.samples.supply import ENDING_POLL_S, Outlook, Supply
 from headwater.samples.tickets import INDEX, NO_STUBS, Stubs
 
 # A site that stops in the middle of a file leaves all of it to be trained again.
 FEWEST_FILES = 32
 TURN_OFF = "pass data=False to HeadwaterCallback"
+
+
+class UnclearDataError(HeadwaterError):
+    """Only the user knows what the run should do with this data."""
 
 
 class Feed:
@@ -96,6 +101,11 @@ class Feed:
 
 
 class RowFeed(Feed):
+    part = 0, 1  # Of each batch, unless Accelerate picks this rank's part later.
+
+    def _read(self) -> Iterator[Any]:
+        return islice(super()._read(), self.part[0], None, self.part[1])
+
     def __len__(self) -> int:
         return len(self._original)
 
@@ -109,13 +119,24 @@ class LeasedLoader:
 
     The Trainer makes no step with fewer than `per_step` batches, unless it has planned for that. So
     data with a last pass comes in whole steps, of which the last are filled with repeats.
+
+    `passes` are for data that was given none. They count from the run's step `phase`.
     """
 
     def __init__(
-        self, site: TorchSite, loader: Any, data: Data | None, undo: ExitStack, per_step: int = 1
+        self,
+        site: TorchSite,
+        loader: Any,
+        data: Data | None,
+        undo: ExitStack,
+        per_step: int = 1,
+        passes: int = 0,
+        phase: int = 0,
     ) -> None:
         self._site, self._undo, self._outer = site, undo, loader
-        self._passes = (data and data.passes) or 0
+        self._given, self._phase = data, max(0, phase)
+        self._passes = (data and data.passes) or passes
+        self._has_own_passes = self._phase > 0 and passes > 0 and not (data and data.passes)
         self.has_end = self._passes > 0
         self.is_over = False  # The run has made those passes.
         self.together = per_step if self.has_end else 1  # Of the loop's batches.
@@ -128,7 +149,9 @@ class LeasedLoader:
         self._feed: Feed | None = None
         is_stream = isinstance(getattr(self._loader, "dataset", None), IterableDataset)
         try:
-            found: Data | str = self._files(data) if is_stream else self._rows(data)
+            found: Data | str = self._files() if is_stream else self._rows()
+        except UnclearDataError:
+            raise
         except HeadwaterError as error:
             found = str(error)
         of_ranks = site._ranks.gather(found)
@@ -138,10 +161,18 @@ class LeasedLoader:
             found = "this site's ranks have different data"
         self.is_leased = isinstance(found, Data)
         if isinstance(found, Data):
+            self.size, self.batch = found.size, 0  # The samples in a step, if it has an end.
             if site._rank == 0 or not self._alone:
-                (self._lease_files if is_stream else self._lease_rows)(found)
+                (self._lease_stream if is_stream else self._lease_rows)(found)
+            self.batch = site._ranks.most(self.batch)
         elif data:
             raise HeadwaterError(f"the run can't hand out {data.name!r}: {found}")
+        elif passes:
+            raise UnclearDataError(
+                f"the run can't hand out this data, so it can't count its epochs: {found}. If "
+                "sites share the data, give all of them the same max_steps, which counts steps of "
+                f"the whole run. If this site should make its epochs by itself, {TURN_OFF}"
+            )
         elif site._rank == 0:
             line = "the run can't hand out this data, so members that share it may repeat samples"
             say(logging.WARNING, f"{line}: {found}")
@@ -150,6 +181,16 @@ class LeasedLoader:
     def has_more(self) -> bool:
         """As the loader last heard. Only the first rank knows."""
         return bool(self._feed and not self._feed.supply.has_run_out)
+
+    @property
+    def samples_over(self) -> int:
+        """Those of all passes that need no more training. Every rank must ask."""
+        return self._site._ranks.most(self._feed.supply.progress[0] if self._feed else 0)
+
+    @property
+    def first_batch(self) -> int:
+        """Of the set's first site, or zero. Every rank must ask."""
+        return self._site._ranks.most(self._feed.supply.progress[1] if self._feed else 0)
 
     def begin_epoch(self) -> None:
         self._batches = None
@@ -179,7 +220,7 @@ class LeasedLoader:
         if len(found[0]) % self.together:
             raise HeadwaterError(
                 f"a step has {len(found[0])} batches, and not {self.together}, so the job can't "
-                "end with the data's last pass. Give the data no passes="
+                "end with the data's last pass. Give the job max_steps, and the data no passes="
             )
         return found
 
@@ -208,34 +249,73 @@ class LeasedLoader:
         is_split = type(outer).__name__ == "BatchSamplerShard"
         return self._loader.batch_sampler.batch_sampler if is_split else outer
 
-    def _rows(self, given: Data | None) -> Data:
+    def _rows(self) -> Data:
         sampler: Any = (
             self._batcher.sampler if type(self._batcher) is BatchSampler else self._batcher
         )
         is_random = type(sampler).__name__ in ("RandomSampler", "SeedableRandomSampler")
         is_plain = not sampler.replacement if is_random else type(sampler) is SequentialSampler
-        if not is_plain or len(sampler) != len(rows := self._loader.dataset):
+        rows, given = getattr(self._loader, "dataset", ()), self._given
+        if self._part_of(sampler)[1] > 1:
+            is_random = sampler.shuffle
+        elif not is_plain or len(sampler) != len(rows):
             picker = self._loader if sampler is None else sampler
             raise HeadwaterError(f"its {type(picker).__name__} picks the rows by itself")
-        if self._site._ranks.count > 1 and not self._is_prepared:
-            raise HeadwaterError("Accelerate doesn't split its loader among the ranks")
+        elif self._site._ranks.count > 1 and not self._is_prepared:
+            raise UnclearDataError(
+                "nothing splits this Trainer's own loader among the site's ranks. If they should "
+                "have different rows, return self.accelerator.prepare(loader) from "
+                f"get_train_dataloader. If the loader is right as it is, {TURN_OFF}"
+            )
         if not getattr(self._loader, "in_order", True):
             raise HeadwaterError("dataloader_in_order is off")
-        if given and given.size != len(rows):
+        if not given:
+            return self._unnamed(len(rows), self._digest(), block=1 if is_random else len(rows))
+        if given.size != len(rows):
             raise HeadwaterError(f"the training set has {len(rows)} rows, not {given.size}")
-        return given or _endless(len(rows), self._digest(), block=1 if is_random else len(rows))
+        likeness = given.likeness
+        if given.check and likeness == NO_LIKENESS:
+            with suppress(HeadwaterError):  # It may have a name since its rows have no digest.
+                likeness = likeness._replace(survey=self._digest()[1].survey)
+        return self._for_phase(given, likeness)
+
+    def _part_of(self, sampler: Any) -> tuple[int, int]:
+        """Of a sampler that splits the rows among exactly this site's ranks."""
+        own = self._site._rank, self._site._ranks.count
+        is_split = type(sampler) is DistributedSampler and not self._is_prepared
+        return own if is_split and (sampler.rank, sampler.num_replicas) == own else (0, 1)
+
+    def _unnamed(self, size: int, content: Content, block: int = 1) -> Data:
+        return self._for_phase(Data("train", size, content=content[0], block=block), content[1])
+
+    def _for_phase(self, data: Data, likeness: Likeness) -> Data:
+        """A later phase may mean to have another copy of the data, as for a longer context. If it
+        counts epochs, they are its own, so it needs a set of its own."""
+        name, content, mark = data.name, data.content, f" from step {self._phase}"
+        if self._has_own_passes:
+            content = (content or name.encode(errors="replace")) + mark.encode()
+            outline = likeness.outline and likeness.outline + mark.encode()
+            likeness = likeness._replace(outline=outline)
+        if self._has_own_passes or (self._phase and not self._given):
+            name += mark
+        passes = self._passes or None
+        return dataclasses.replace(
+            data, name=name, content=content, likeness=likeness, passes=passes
+        )
 
     def _digest(self) -> Content:
         loader, rows = self._loader, self._loader.dataset
         if not loader.num_workers:
-            return digest_of_rows(rows.__getitem__, len(rows))
+            return content_of(rows)
         names = "worker_init_fn", "multiprocessing_context"
         return digest_in_worker(rows, **{name: getattr(loader, name) for name in names})
 
     def _lease_rows(self, data: Data) -> None:
         outer = self._loader.batch_sampler
         ranks = 1 if outer is self._batcher or outer.split_batches else outer.num_processes
-        size = self._batcher.batch_size * ranks * self._dispatched * self.together
+        part = self._part_of(self._batcher.sampler)
+        size = self._batcher.batch_size * ranks * part[1] * self._dispatched * self.together
+        self.batch = size
         supply = Supply(self._site._tickets, data, size, least=size, alone=self._alone)
 
         def take() -> tuple[list[int], Stubs]:
@@ -245,46 +325,69 @@ class LeasedLoader:
             return stubs[:, INDEX].tolist(), stubs
 
         self._feed = RowFeed(self._batcher.sampler, supply, take, size // self.together)
-        self._feed.has_one_iterator = self._loader.persistent_workers
+        self._feed.part, self._feed.has_one_iterator = part, self._loader.persistent_workers
         self._replace(self._batcher, sampler=self._feed)
 
-    def _files(self, given: Data | None) -> Data:
-        files = StreamFiles(self._loader.dataset)
+    def _files(self) -> Data:
+        files, given = StreamFiles(self._loader.dataset), self._given
         if self._site._ranks.count > 1 and not self._alone:
             raise HeadwaterError("dispatch_batches is off")
         if self._site._ranks.count > 1 and not self._loader.batch_size:
             raise HeadwaterError("the stream makes its own batches, and each file's last is short")
         if given and given.size != files.count:
             raise HeadwaterError(f"the stream has {files.count} files, not {given.size}")
-        if given and given.likeness.outline:
-            data = given
-        elif given:
-            outline = given.content or given.name.encode(errors="replace")
-            numbering = files.numbering(in_worker=self._loader.num_workers > 0)
-            data = dataclasses.replace(given, likeness=Likeness(outline, numbering))
-        elif files.count < FEWEST_FILES:
+        if not given and files.count < FEWEST_FILES:
             raise HeadwaterError(f"the stream has fewer than {FEWEST_FILES} files")
-        else:
-            data = _endless(files.count, files.content())
+        data = self._described(files)
         try:
-            files.check_tails(may_read=not given)
+            files.check_tails()
         except HeadwaterError:
-            if self._site._rank or not self._is_of_format_4(data):
+            if self._has_likeness_in_run(data) is not False:  # Format 4 had no such check.
                 raise
+        is_new = not given and self._site._rank == 0 and files.drops_rests()
+        if is_new and self._has_likeness_in_run(data) is None:
+            raise UnclearDataError(
+                "the stream's batched map drops the rest of each batch. The run hands out files, "
+                "so the map would drop one more rest at each file's end. Let the map keep its "
+                f'rest. Or, if that loss is fine, pass data=headwater.Data("train", {files.count}) '
+                f"to HeadwaterCallback. If this site's files are its own, {TURN_OFF}"
+            )
         return data
 
-    def _is_of_format_4(self, data: Data) -> bool:
-        """The run goes on handing such a set out, or its done files would be trained again."""
-        try:
-            supply = Supply(self._site._tickets, data, 1, alone=True, only_if_known=True)
-            with closing(supply):
-                return not supply.has_likeness
-        except RefusedError:
-            return False
+    def _described(self, files: StreamFiles) -> Data:
+        given, in_worker = self._given, self._loader.num_workers > 0
+        is_checked = self._site._rank == 0 and (not given or given.check)
+        survey = files.survey(in_worker) if is_checked else b""
+        if not given:
+            content, likeness = files.content()
+            return self._unnamed(files.count, (content, likeness._replace(survey=survey)))
+        if given.likeness.outline:
+            return self._for_phase(given, given.likeness)
+        outline = given.content or given.name.encode(errors="replace")
+        return self._for_phase(given, Likeness(outline, files.numbering(in_worker), survey))
 
-    def _lease_files(self, data: Data) -> None:
+    def _has_likeness_in_run(self, data: Data) -> bool | None:
+        """None if the run lacks the set. One that it has must stay handed out, or its done files
+        would be trained again. Only the first rank knows."""
+        if self._site._rank == 0:
+            with suppress(RefusedError):
+                supply = Supply(self._site._tickets, data, 1, alone=True, only_if_known=True)
+                with closing(supply):
+                    return supply.has_likeness
+        return None
+
+    def _lease_stream(self, data: Data) -> None:
+        """A copy with other names may still list its files in the run's order."""
+        by_name, listed = (StreamFiles(self._loader.dataset, each) for each in (False, True))
+        try:
+            self._lease_files(by_name, data)
+        except RefusedError:
+            if listed.order == by_name.order:
+                raise
+            self._lease_files(listed, self._described(listed))
+
+    def _lease_files(self, source: StreamFiles, data: Data) -> None:
         stream, workers = self._loader.dataset, self._loader.num_workers
-        source = StreamFiles(stream)
 
         def read(index: int) -> Iterable[object]:
             # A set that was stored in format 4 has no likeness, and counts the files as shuffled.
@@ -303,7 +406,3 @@ class LeasedLoader:
         """A DataLoader refuses a plain assignment."""
         self._undo.callback(vars(holder).update, {key: vars(holder)[key] for key in attributes})
         vars(holder).update(attributes)
-
-
-def _endless(size: int, content: Content, block: int = 1) -> Data:
-    return Data("train", size, content=content[0], likeness=content[1], passes=None, block=block)

@@ -19,6 +19,8 @@ BY_POSITION = ("SkipExamplesIterable", "TakeExamplesIterable", "StepExamplesIter
 # In the names of what shuffle, and interleaving at random, add to such a stream.
 SHUFFLING = ("Shuffl", "Randomly", "InterleavedShards")
 
+SEEDS = ("seed", "initial_seed")
+
 Parts = set[tuple[int, int]]  # Of the data: each is a rank, and the number of ranks.
 
 
@@ -30,7 +32,7 @@ def reseed_process(seed: int) -> None:
 
 
 def reshuffle(loader: object, seed: int, gather: Callable[[Parts], list[Parts]]) -> None:
-    """Whatever shuffles takes its order from the epoch, a generator or the process's own seeds.
+    """Whatever shuffles takes its order from a seed, a generator, the epoch or the process.
 
     `gather` gives a thing of each of the site's ranks.
     """
@@ -46,15 +48,24 @@ def reshuffle(loader: object, seed: int, gather: Callable[[Parts], list[Parts]])
             "the stream picks its rows by position, so another order would be another split. It "
             "keeps its order in every epoch: give each member other files",
         )
-    for source in _sources(loader) if is_split or not is_shared else ():
-        if hasattr(type(source), "set_epoch"):
+    sources = {id(each): each for each in (*_sources(loader), *streams)}.values()
+    for source in sources if is_split or not is_shared else ():
+        generator: Any = getattr(source, "generator", None)
+        if has_generator := isinstance(generator, torch.Generator):
+            generator.manual_seed(generator.initial_seed() ^ offset)
+        if not hasattr(type(source), "set_epoch"):
+            continue
+        seeds = [name for name in SEEDS if type(getattr(source, name, None)) is int]
+        for name in () if is_split else seeds:
+            vars(source)[name] = getattr(source, name) + offset
+        # The epoch may be more than a seed, so it stays true unless nothing else picks the order.
+        inner = [*_sources(source), *streams_in(source, set())]
+        passes_on = any(each is not source and hasattr(each, "set_epoch") for each in inner)
+        has_seed = not _is_of_datasets(source) and (seeds or has_generator or passes_on)
+        if not has_seed and (is_split or not _never_shuffles(source)):
             source.set_epoch = partial(_set_epoch, source, None if is_split else offset)
             source.set_epoch(0)
-        if isinstance(generator := getattr(source, "generator", None), torch.Generator):
-            generator.manual_seed(generator.initial_seed() ^ offset)
-    for stream in filter(_never_shuffles, () if is_split or is_shared else streams):
-        stream.set_epoch = partial(_set_plain_epoch, stream, offset)
-        stream.set_epoch(0)
+    if not (is_split or is_shared) and any(map(_never_shuffles, streams)):
         say(logging.WARNING, "a stream never shuffles, so give each member other files of it")
 
 
@@ -69,7 +80,7 @@ def _sources(holder: object, depth: int = 4) -> Iterator[Any]:
 
 def streams_in(part: object, seen: set[int]) -> Iterator[Any]:
     """A stream, and all that it is made of."""
-    is_stream = isinstance(part, IterableDataset) or type(part).__module__.startswith("datasets.")
+    is_stream = isinstance(part, IterableDataset) or _is_of_datasets(part)
     if not is_stream or id(part) in seen:
         return
     seen.add(id(part))
@@ -77,6 +88,10 @@ def streams_in(part: object, seen: set[int]) -> Iterator[Any]:
     for held in getattr(part, "__dict__", {}).values():
         for each in held if isinstance(held, list | tuple) else [held]:
             yield from streams_in(each, seen)
+
+
+def _is_of_datasets(part: object) -> bool:
+    return type(part).__module__.startswith("datasets.")
 
 
 def picks_by_position(stream: object) -> bool:
@@ -87,7 +102,7 @@ def picks_by_position(stream: object) -> bool:
 
 def _never_shuffles(stream: object) -> bool:
     """A stream of `datasets` shuffles its files in any epoch but the first, unasked."""
-    if not (type(stream).__module__.startswith("datasets.") and hasattr(stream, "set_epoch")):
+    if not (_is_of_datasets(stream) and hasattr(stream, "set_epoch")):
         return False
     names = [type(part).__name__ for part in streams_in(stream, set())]
     return not any(word in name for name in names for word in SHUFFLING)
@@ -107,8 +122,3 @@ def _set_epoch(source: Any, offset: int | None, epoch: int) -> None:
     """One source may pass its epoch on to another, or back to itself."""
     own = 0 if offset is None else epoch if epoch >= offset else epoch + offset
     type(source).set_epoch(source, own)
-
-
-def _set_plain_epoch(source: Any, offset: int, epoch: int) -> None:
-    """What wraps it may pass on an epoch that has the offset."""
-    type(source).set_epoch(source, epoch - offset if epoch >= offset else epoch)

@@ -2,10 +2,11 @@
 
 import os
 import re
+import sys
 from collections.abc import Callable, Iterator
 from contextlib import suppress
-from copy import deepcopy
-from itertools import groupby, islice
+from copy import copy, deepcopy
+from itertools import chain, groupby, islice
 from typing import Any
 
 import numpy as np
@@ -15,10 +16,18 @@ from torch.utils.data import DataLoader, TensorDataset
 from headwater.batches import digest_of
 from headwater.errors import HeadwaterError
 from headwater.pytorch.feeding.reseeding import picks_by_position, streams_in
-from headwater.samples.content import Content, digest_of_rows, fixed_seeds
+from headwater.samples.content import (
+    Content,
+    FileSamples,
+    digest_of_rows,
+    fixed_seeds,
+    survey_of,
+)
 
 PROBED_FILES = 8
-MOST_PROBED_ROWS = 8192
+MOST_PROBED_ROWS = 4096
+SHORT_BATCH = 3
+MOST_OPENED_SHARDS = 1024
 # The parts of a stream that treat each file by itself.
 SHUFFLES = {"BufferShuffled", "InterleavedShards"}
 CHANGES = SHUFFLES | {"RebatchedArrow", "SelectColumns", "Mapped", "Filtered", "Formatted"}
@@ -29,9 +38,12 @@ Cut = Callable[[str], str]  # Gives the part of a path that counts.
 
 
 class StreamFiles:
-    """`order` has the stream's index for each of the run's. Only a shuffle makes them differ."""
+    """`order` has the stream's index for each of the run's. Only a shuffle makes them differ.
 
-    def __init__(self, stream: Any) -> None:
+    A shuffled stream's files count in the order of their names, unless `as_listed`.
+    """
+
+    def __init__(self, stream: Any, as_listed: bool = False) -> None:
         self._stream, self._parts = stream, _parts_of(stream)
         kinds = {*map(_kind_of, self._parts)}
         is_whole = type(stream).__module__.startswith("datasets.") and not stream._distributed
@@ -42,7 +54,7 @@ class StreamFiles:
         self._probes = [probe * self.count // PROBED_FILES for probe in range(PROBED_FILES)]
         if "BufferShuffled" in kinds:
             self.order = _as_listed([*enumerate(_shuffles_in(stream._ex_iterable))])
-        if kinds & SHUFFLES:  # A folder lists its files in any order.
+        if kinds & SHUFFLES and not as_listed:  # A folder lists its files in any order.
             source = stream._ex_iterable
             keys = [*zip(_names_in(source), _first_rows_in(source), strict=True)]
             self.order.sort(key=keys.__getitem__)
@@ -51,21 +63,18 @@ class StreamFiles:
         """By the stream's own index. To interleave one Parquet file only sleeps for seconds."""
         return _without({"InterleavedShards"}, self._stream.shard(self.count, index))
 
-    def check_tails(self, may_read: bool = True) -> None:
-        """A batched map fills its batches across files, and may drop the rest of a short one."""
+    def check_tails(self) -> None:
         if any(getattr(each, "drop_last_batch", False) for each in self._parts):
             raise HeadwaterError("drop_last_batch would drop the last rows of each file")
-        if not (may_read and any(getattr(each, "batched", False) for each in self._parts)):
-            return
-        some = self._stream.shard(max(1, self.count // PROBED_FILES), 0)
+
+    def drops_rests(self) -> bool:
+        """Whether a batched map drops the rest of each batch, as one that packs rows may."""
+        if not any(getattr(each, "batched", False) for each in self._parts):
+            return False
+        some = _without(SHUFFLES, self._stream.shard(1, 0))
+        maps = (each for each in _parts_of(some) if getattr(each, "batched", False))
         with fixed_seeds():
-            together = _count_rows(some)
-            files = (self.file(index) for index in range(some.num_shards))
-            if together < MOST_PROBED_ROWS and (apart := sum(map(_count_rows, files))) < together:
-                raise HeadwaterError(
-                    f"its batched map gives {together} rows for {some.num_shards} files together, "
-                    f"but only {apart} for one file at a time"
-                )
+            return any(_drops_rests(each) for each in maps if _kind_of(each) == "Mapped")
 
     def content(self) -> Content:
         """The digest depends on the shuffle, and the likeness doesn't."""
@@ -92,13 +101,10 @@ class StreamFiles:
         if self.count == 1:
             return ()
         source = self._stream._ex_iterable
-        names, paths = [*_names_in(source)], [*_names_in(source, str)]
+        names, paths = [*_names_in(source)], [*_names_in(source, _padded)]
         by_path = sorted(range(self.count), key=lambda at: paths[self.order[at]])
         of_names = ascii(([names[index] for index in self.order], by_path)).encode()
-        options: dict[str, Any] = {"num_workers": int(in_worker), "generator": torch.Generator()}
-        [of_rows] = DataLoader(
-            TensorDataset(torch.zeros(1)), None, collate_fn=self._stored_rows, **options
-        )
+        of_rows = _read(self._stored_rows, in_worker)
         return tuple(float(digest_of([each])) for each in (of_names, of_rows))
 
     def _stored_rows(self, _: object) -> bytes:
@@ -106,12 +112,40 @@ class StreamFiles:
         found: dict[int, bytes] = {}
         with suppress(Exception), fixed_seeds():  # A bad file raises when its turn comes.
             for probe in dict.fromkeys(self._probes):
-                source = _without(CHANGES, self.file(self.order[probe]))._ex_iterable
-                rows = [next(iter(source), (None, None))[1]]
-                found[probe] = digest_of_rows(rows.__getitem__, 1)[0]
+                found[probe] = self._first_stored_row(probe)
             if len({*found.values()}) > 1:
                 return b"".join(found.values())
         return os.urandom(16)
+
+    def _first_stored_row(self, number: int) -> bytes:
+        source = _without(CHANGES, self.file(self.order[number]))._ex_iterable
+        return digest_of_rows([next(iter(source), (None, None))[1]].__getitem__, 1)[0]
+
+    def survey(self, in_worker: bool) -> bytes:
+        """Of every file's size and some of its bytes, or else of every shard's first row."""
+        words = [[*chain(*each)] for each in _names_in(self._stream._ex_iterable, str)]
+        if any("://" in word for word in chain(*words)):
+            return b""  # To open each would take too long.
+        paths = [next((x for x in each if os.sep in x and os.path.isfile(x)), "") for each in words]
+        if all(paths):
+            return survey_of(FileSamples([paths[index] for index in self.order]))
+        return _read(self._survey_shards, in_worker) if self.count <= MOST_OPENED_SHARDS else b""
+
+    def _survey_shards(self, _: object) -> bytes:
+        with suppress(Exception), fixed_seeds():  # A bad file raises when its turn comes.
+            rows = [*map(self._first_stored_row, range(self.count))]
+            with fixed_seeds():
+                if len({*rows}) > 1 and rows[0] == self._first_stored_row(0):
+                    return survey_of(rows)
+        return b""
+
+
+def _read(function: Callable[[object], bytes], in_worker: bool) -> bytes:
+    """In a worker, it leaves no file open that a DataLoader's workers would share."""
+    options: dict[str, Any] = {"num_workers": int(in_worker), "generator": torch.Generator()}
+    found: bytes
+    [found] = DataLoader(TensorDataset(torch.zeros(1)), None, collate_fn=function, **options)
+    return found
 
 
 def _parts_of(stream: Any) -> list[Any]:
@@ -134,8 +168,24 @@ def _without(kinds: set[str], part: Any) -> Any:
     return part
 
 
-def _count_rows(shard: Any) -> int:
-    return sum(1 for _ in islice(_without(SHUFFLES, shard), MOST_PROBED_ROWS))
+def _drops_rests(mapped: Any) -> bool:
+    """Its function then gives fewer rows for short batches than for one long batch."""
+    size = (
+        mapped.batch_size if 0 < (mapped.batch_size or 0) < MOST_PROBED_ROWS else MOST_PROBED_ROWS
+    )
+    rows = [*islice(mapped.ex_iterable, size)]
+
+    def count(batch_size: int) -> int:
+        (probe := copy(mapped))._state_dict = None
+        source = sys.modules[type(mapped).__module__].ExamplesIterable
+        probe.ex_iterable, probe.batch_size = source(lambda: iter(rows), {}), batch_size
+        return sum(1 for _ in probe)
+
+    together = count(size)
+    try:
+        return count(min(size, SHORT_BATCH)) < together
+    except Exception:  # It would meet such a batch at a file's end, too.
+        return True
 
 
 def _inner_parts(part: Any) -> list[Any]:
@@ -163,7 +213,16 @@ def _as_listed(files: list[tuple[int, Shuffles]]) -> list[int]:
     return order
 
 
-def _names_in(part: Any, cut: Cut = os.path.basename) -> Iterator[list[list[str]]]:
+def _padded(path: str) -> str:
+    """Numbers get one width, since sites may differ in that."""
+    return re.sub("[0-9]+", lambda found: found[0].zfill(20), path)
+
+
+def _base_name(path: str) -> str:
+    return _padded(os.path.basename(path))
+
+
+def _names_in(part: Any, cut: Cut = _base_name) -> Iterator[list[list[str]]]:
     """One for each file. Each list among a source's arguments has an item for each of its files."""
     if not hasattr(part, "kwargs"):
         for each in _inner_parts(part):
@@ -193,12 +252,9 @@ def _is_table(source: object) -> bool:
 
 
 def _name_of(source: Any, cut: Cut, depth: int = 3) -> list[str]:
-    """Numbers get one width, since sites may differ in that.
-
-    An object may refer to its parent, and so to all files. `depth` keeps those out.
-    """
+    """An object may refer to its parent, and so to all files. `depth` keeps those out."""
     if isinstance(source, str | os.PathLike | int):
-        return [re.sub("[0-9]+", lambda found: found[0].zfill(20), cut(str(source)))]
+        return [cut(str(source))]
     if isinstance(source, list | tuple):
         return [word for each in source if depth for word in _name_of(each, cut, depth - 1)]
     if type(source).__module__.startswith("datasets."):

@@ -28,6 +28,8 @@ from headwater.pytorch.ranks import Ranks
 # Machines may compute the same tensor with different last bits.
 TOLERANCE = 1e-5
 PIECE_VALUES = 2**24
+# PEFT trains a copy of such a module. A new head's original is random, and in no checkpoint.
+REPLACED = ".original_module."
 NUMBERS = 5  # In a fingerprint. An unsaved table's is followed by that of its beginning.
 NARROW_TYPES = {torch.finfo(each).eps: each for each in (torch.bfloat16, torch.float16)}
 
@@ -180,7 +182,11 @@ class Constants:
             if name in following:
                 continue
             ours, theirs = self.own[key], runs.get(key, [])
-            if _begin_apart(ours[NUMBERS:], theirs[NUMBERS:]):
+            # A run of release 0.3 has no beginnings, so only the whole table can show the settings.
+            only_whole = len(theirs) == NUMBERS < len(ours) and ours[1] and theirs[1]
+            if _begin_apart(ours[NUMBERS:], theirs[NUMBERS:]) or (
+                only_whole and not _agree(ours[:NUMBERS], theirs)
+            ):
                 apart.append(name)
             elif not _agree(ours[:NUMBERS], theirs[:NUMBERS]):
                 others.append(name)
@@ -256,7 +262,7 @@ class Constants:
 
     def _check_against_run(self, found: dict[str, Fingerprint]) -> None:
         for name, rounded in self._of_site(self._frozen, as_run=True).items():
-            if _agree(rounded, runs := self._runs.get(name, rounded)):
+            if _agree(rounded, runs := self._runs.get(name, rounded)) or REPLACED in f".{name}":
                 continue
             if _agree(self.own[name], runs) and not _agree(self.own[name], found[name]):
                 raise _changed(name)

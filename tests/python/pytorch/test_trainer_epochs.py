@@ -1,0 +1,106 @@
+"""A Trainer's epochs are those of the whole run."""
+
+from pathlib import Path
+
+import pytest
+import torch
+from command import objects
+from headwater import Data, HeadwaterError, RefusedError
+from headwater.pytorch.feeding.reseeding import reshuffle
+from local_run import headwater_command, output_of, step_until
+from loops import Climber
+from test_trainer import LENGTH, Job, stop_after
+
+
+def job_of(run, rows=160, epochs=1, batch=8, **more):
+    return Job(run, rows, num_train_epochs=epochs, per_device_train_batch_size=batch, **more)
+
+
+def linear(steps, warm=0):
+    falling = [0.001 * (steps - step) / (steps - warm) for step in range(warm, steps)]
+    return [0.001 * step / warm for step in range(warm)] + falling
+
+
+@pytest.mark.parametrize(("epochs", "steps"), [(2, 40), (1.5, 30)])
+def test_alone_it_has_the_steps_and_rates_of_any_trainer(any_run, epochs, steps):
+    job = job_of(any_run, epochs=epochs, warmup_steps=4, save_strategy="steps").train()
+    assert job.rates == pytest.approx(linear(steps, warm=4))
+    assert sorted(job.model.rows[:160]) == [*range(160)]
+    assert (any_run.folder / f"trainer/checkpoint-{steps}").exists()
+
+
+def test_a_site_with_another_batch_goes_on_with_the_first_ones_pass_and_schedule(plain_run):
+    first = stop_after(job_of(plain_run, batch=4, warmup_steps=20), 10).train()
+    with Climber(plain_run).site as watcher:
+        step_until(lambda: watcher.progress.steps == 10)
+    second = job_of(plain_run, batch=8, warmup_steps=20, options={"name": "b"}).train()
+    assert sorted(first.model.rows + second.model.rows) == [*range(160)]
+    assert first.rates + second.rates == pytest.approx(
+        [*linear(40, 20)[:10], *linear(40, 20)[10::2]]
+    )
+
+
+def test_a_resumed_job_finishes_its_epochs(any_run):
+    first = stop_after(job_of(any_run, save_strategy="steps", save_steps=7), 7).train()
+    second = job_of(any_run).train(resume_from_checkpoint=True)
+    assert sorted(first.model.rows + second.model.rows) == [*range(160)]
+    assert first.rates + second.rates == pytest.approx(linear(20))
+
+
+def test_a_second_phase_has_epochs_of_its_own_and_keeps_the_bars(plain_run):
+    job_of(plain_run, 80).train()
+    with pytest.raises(HeadwaterError, match=r"already made this job's epochs.*start_step=10"):
+        job_of(plain_run, 80).train()
+    headwater_command("data", "skip", plain_run.folder, "--set=train", "--samples=72-79")
+    second = job_of(plain_run, 80, options={"start_step": 10}).train()
+    assert sorted(second.model.rows) == [*range(72)]
+    assert second.rates[0] == 0.001
+
+
+def test_epochs_that_the_run_cannot_count_need_a_word(run):
+    Job(run, 80, max_steps=5).train()
+    with pytest.raises(HeadwaterError, match=r"the same max_steps.*data=False"):
+        job_of(run, 80, train_sampling_strategy="group_by_length").train()
+    own = job_of(run, 80, options={"data": False}).train()
+    assert (sorted(own.model.rows), own.rates) == ([*range(80)], pytest.approx(linear(10)))
+
+
+def test_a_table_with_one_name_and_two_orders_is_refused(run):
+    def train(rows, steps, **options):
+        rows = [{"input_ids": torch.full((LENGTH,), row)} for row in rows]
+        Job(run, rows, options={"data": Data("table", 80, **options)}, max_steps=steps).train()
+
+    train(range(80), 2)
+    with pytest.raises(RefusedError, match=r"another copy.*check=False"):
+        train(range(79, -1, -1), 4)
+    train(range(79, -1, -1), 4, check=False)
+
+
+def test_a_later_phase_may_have_another_copy_of_the_data(run):
+    Job(run, 80, max_steps=5).train()
+    with pytest.raises(RefusedError, match="another copy"):
+        Job(run, 79, max_steps=10).train()
+    assert len(Job(run, 79, max_steps=5, options={"start_step": 5}).train().rates) == 5
+
+
+def test_a_loader_of_the_trainers_own_on_two_ranks_is_split_or_refused(plain_run):
+    launch = "-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"
+    script = Path(__file__).with_name("own_loader.py")
+    output_of(plain_run.python(*launch, "--nproc-per-node=2", script, plain_run.folder / "out"))
+    [data] = objects("data", plain_run.folder)
+    assert (data["passes_done"], data["repeats"]) == (1, 0)
+
+
+def test_a_sampler_with_a_seed_gets_another_seed_and_the_true_epoch():
+    class Replaying(torch.utils.data.Sampler):
+        seed = 42
+
+        def set_epoch(self, epoch):
+            self.epoch = epoch
+
+    samplers = Replaying(), Replaying()
+    for seed, sampler in enumerate(samplers):
+        reshuffle(torch.utils.data.DataLoader(range(8), sampler=sampler), seed, lambda own: [own])
+        sampler.set_epoch(3)
+    assert [each.epoch for each in samplers] == [3, 3]
+    assert len({42, *(each.seed for each in samplers)}) == 3
