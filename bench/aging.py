@@ -51,6 +51,7 @@ def start(run: Machines, versions: int, options: argparse.Namespace) -> None:
     for region in range(REPLICAS):
         for stripe in range(run.stripes):
             run.serve(region, stripe)
+        run.issue(region, "site")
         run.start(f"site-{region}", region, "bench-aging", run.folder, region)
         run.serve(region, run.stripes)  # A hub takes no word for its disk while its spare is down.
     seconds_until(lambda: vote_after_vouching(run))

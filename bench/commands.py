@@ -51,8 +51,7 @@ class LongRun:
             text = text.replace(f'name = "r{region}"\n', f'name = "r{region}"\nreplica = false\n')
             stack.enter_context(socket.create_server(("127.0.0.1", ports[2 * region + 1])))
         file.write_text(text.replace("[hub]\n", "[hub]\nbeat = 2\n"))
-        for region in range(REPLICAS):
-            call(HEADWATER, "format", folder, f"--region=r{region}")
+        call(HEADWATER, "begin", folder, "--offline")
         call(LONG_RUN, folder, "--versions", versions)
 
     def start(self, *words: object) -> subprocess.Popen[bytes]:
@@ -92,6 +91,8 @@ def measure(run: LongRun, versions: int, sites: int) -> None:
     print(f"{'a restart, until it serves':<32} {took_s:6.2f} s")
     show_memory("that hub's memory", hubs[2])
 
+    for site in range(sites):
+        call(HEADWATER, "issue", run.folder, "--region=r0", f"--site=data-center-{site}")
     run.start(LONG_RUN, run.folder, "--sites", sites)
     seconds_until(lambda: run.status(0).get("site_counts", {}).get("training") == sites)
     seconds_until(lambda: run.status(0).get("version", 0) > versions + 1)

@@ -72,9 +72,12 @@ class Machines(ExitStack):
         subprocess.run(
             [self.programs / "headwater", "init", self.folder], check=True, capture_output=True
         )
-        for region in range(replicas):
-            for stripe in range(self.stripes):
-                self.ask(region, "format", f"--stripe={stripe}").check_returncode()
+        begin = [str(self.programs / "headwater"), "begin", str(self.folder), "--offline"]
+        subprocess.run(begin, check=True, capture_output=True)
+
+    def issue(self, region: int, site: str) -> Path:
+        self.ask(region, "issue", f"--site={site}").check_returncode()
+        return self.folder / f"credentials/sites/r{region}/{site}.pem"
 
     def site_addresses(self, region: int) -> str:
         return ",".join(machine["site_address"] for machine in self._regions[region]["machine"])

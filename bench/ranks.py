@@ -60,12 +60,14 @@ class Region:
         hub = f"[hub]\nround_steps = {ROUND_STEPS}\nbeat = {8 * options.step_s}"
         promises = f"[promises]\nsilence_s = {SILENCE_STEPS * options.step_s}"
         file.write_text(file.read_text().replace("[hub]", hub).replace("[promises]", promises))
+        call([self._program, "begin", self._run, "--offline"])
         self.machines = [self._serve(stripe) for stripe in range(options.stripes)]
 
     def start_site(self, index: int, ranks: int) -> None:
+        call([self._program, "issue", self._run, *flags(region="r", site=f"site-{index}")])
         settings = flags(
             hub=f"127.0.0.1:{self._port + 1}",
-            credentials=self._run / "credentials/site-r.pem",
+            credentials=self._run / f"credentials/sites/r/site-{index}.pem",
             name=f"site-{index}",
             ranks=ranks,
             values=int(self._options.values),
@@ -97,7 +99,6 @@ class Region:
 
     def _serve(self, stripe: int) -> int:
         machine = [str(self._run), *flags(region="r", stripe=stripe)]
-        call([self._program, "format", *machine])
         serve = [self._program, "serve", *machine, f"--runtime={self._run}/runtime{stripe}"]
         log = self._run / f"stripe{stripe}.log"
         return self._stack.enter_context(running(serve, self._cores, log)).pid

@@ -57,7 +57,7 @@ def time_reader(options: argparse.Namespace, values: int) -> None:
         run.format(1, 1, 100_000, wan_bits=1.2, beat=1.0)
         for stripe in range(options.stripes):
             run.serve(0, stripe)
-        hub, credential = run.site_addresses(0), run.folder / "credentials/site-r0.pem"
+        hub, credential = run.site_addresses(0), run.issue(0, "site")
         words = (f"--hub={hub}", f"--credentials={credential}", f"--record={run.folder}/record")
         kind = ("--name=site", "--kind=synthetic", f"--values={values}", "--step-ms=200")
         run.start("site", 0, "headwater-site", *words, *kind)

@@ -80,10 +80,14 @@ def measure(options: argparse.Namespace, cores: int, run: Path) -> tuple[Sample,
     write_cluster(
         options, run, options.round_s or options.values * GUESSED_NS_A_VALUE / 1e9 / cores
     )
+    headwater = str(options.programs / "headwater")
+    call([headwater, "begin", run, "--offline"])
+    for site in range(options.sites):
+        call([headwater, "issue", run, *flags(region="r0", site=site)])
     program = str(ROOT / "build/bin/bench-replay")
     replay = flags(
         hub=f"127.0.0.1:{options.port + 1}",
-        credentials=run / "credentials/site-r0.pem",
+        credentials=run / "credentials/sites/r0",
         values=int(options.values),
         sites=options.sites,
         ranks=options.ranks,
@@ -94,8 +98,6 @@ def measure(options: argparse.Namespace, cores: int, run: Path) -> tuple[Sample,
     with contextlib.ExitStack() as stack:
         hubs = []
         for index in range(options.regions):
-            headwater = str(options.programs / "headwater")
-            call([headwater, "format", run, f"--region=r{index}"])
             serve = [headwater, "serve", str(run)]
             serve += flags(region=f"r{index}", runtime=run / f"runtime{index}")
             log = run / f"r{index}.log"

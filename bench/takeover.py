@@ -64,8 +64,8 @@ def trial(options: argparse.Namespace, stripe: int, fault: signal.Signals) -> tu
         pids = re.findall(r"\d+", north.partition("hub pid")[2])
         start(
             stack,
-            *(BIN / "headwater-site", "--hub", north.split()[1], "--name", "oslo"),
-            *("--credentials", run / "credentials/site-north.pem", "--record", run / "site.jsonl"),
+            *(BIN / "headwater-site", "--hub", north.split()[1], "--name", "site-1"),
+            *("--credentials", north.split()[2], "--record", run / "site.jsonl"),
             *("--kind", "synthetic", "--values", options.values, "--step-ms", 100),
         )
         wait_for(run, lambda status: (status.get("version") or 0) >= 5)

@@ -18,9 +18,10 @@ def join(run: Machines, index: int, values: int) -> float:
     """From the start of the site's process until it has the model."""
     record = run.folder / f"site-{index}.jsonl"
     record.touch()
+    credential = run.issue(0, f"site-{index}")
     run.start(
         *(f"site-{index}", 0, "headwater-site", "--kind=synthetic", f"--values={values}"),
-        *(f"--hub={run.site_addresses(0)}", f"--credentials={run.folder}/credentials/site-r0.pem"),
+        *(f"--hub={run.site_addresses(0)}", f"--credentials={credential}"),
         *(f"--name=site-{index}", f"--index={index}", "--sites=2", f"--record={record}"),
     )
 

@@ -1,7 +1,7 @@
 """Trains a tiny GPT-2 with the Hugging Face Trainer, as one site. It downloads nothing.
 
 headwater up my-run
-export HEADWATER_CREDENTIALS=my-run/credentials/site-north.pem
+export HEADWATER_CREDENTIALS=my-run/credentials/sites/north/site-1.pem
 python examples/trainer.py --hub 127.0.0.1:7401
 """
 

@@ -124,6 +124,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [finite-versions](finite-versions.md) | Why no version is infinite |
 | [history](history.md) | Keeping old versions, and going back to one |
 | [backups](backups.md) | Backing up a live run, starting from a backup, and rewinding |
+| [starts](starts.md) | An id for each start in every credential, and a permit to begin it once |
 | [run-ids](run-ids.md) | What tells apart runs that share a name, an authority and a backup |
 | [nothing-owed](nothing-owed.md) | What "ready" and exit code 0 mean |
 
@@ -156,6 +157,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [schedulers](schedulers.md) | One command line for every start, the chart, and Slurm |
 | [gateways](gateways.md) | Finding a hub's machines through forwarded ports |
 | [mixed-builds](mixed-builds.md) | Naming builds, two protocols, and manifests as bytes |
+| [revoked-work](revoked-work.md) | Keeping a revoked credential's work out of versions, and a renewed site's in |
 | [credentials](credentials.md) | Renewing and revoking credentials |
 | [status](status.md) | Seeing a whole run from one hub |
 | [run-health](run-health.md) | The loss, outliers and spikes |

@@ -20,3 +20,5 @@ The id is hashed into the origin that disks already had, so no record changed, a
 A plain run has an authority to itself, so only `--from-backup` and `--again` draw one.
 
 **What it can't do.** A machine whose cluster file is as old as its disk is an honest member of the earlier run. The others refuse it, but a site that dials it with a shared credential and no saved state joins that run.
+
+Release 0.5.0 moved the id [into the credentials](starts.md). The key stays for the runs that have it.

@@ -1,4 +1,4 @@
-/* Some machine holds a run, and an operator has formatted a voter's disk, or called `begin`.
+/* Some machine holds a run, and an operator has called `begin` with a copy of its permit.
  * Meanwhile copies spread and are lost, but never the last. It asserts that this voter, in region 0,
  * doesn't come to vote as in a new run. Regions 0 to 2 are the cluster file's voters.
  * Asking and noting the answer is one step, and the asker acts on its notes at any later time.
@@ -27,7 +27,7 @@ byte bare = 1;      /* It has answered in this round that it holds nothing. */
 #define HOLDS(j) HAS(heads, j)
 #else
 /* Rule: a head answers for all of its region's machines, and only once it has heard them. A
-   formatted head breaks this rule for a spare that is down, which is a known issue. */
+   disk from `begin --offline` leaves out a spare that is down, and relies on the permit alone. */
 #define HOLDS(j) HAS(heads | spares, j)
 #endif
 

@@ -120,10 +120,11 @@ Status WriteDisks(const ClusterFolder& cluster, RegionId region, std::uint64_t v
 
 Status Train(const ClusterFolder& cluster, RegionId region) {
   std::vector<float> weights(kValues);
-  const auto site =
-      Site::Join({.hub = {cluster.SiteAddresses(region), cluster.credential(Role::kSite, region)},
-                  .name = "site",
-                  .tensors = {{kWeights, weights.data(), 0, kValues}}});
+  const auto site = Site::Join(
+      {.hub = {cluster.SiteAddresses(region),
+               cluster.credential({.region = cluster.config.regions[region].name, .name = "site"})},
+       .name = "site",
+       .tensors = {{kWeights, weights.data(), 0, kValues}}});
   HW_TRY(site);
   HW_TRY((*site)->ReportDecay({}));
   std::minstd_rand random(region + 1);

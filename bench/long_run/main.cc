@@ -84,10 +84,10 @@ Status WriteDisks(const ClusterFolder& cluster, std::uint64_t versions) {
 
 Status Train(const ClusterFolder& cluster, int number) {
   std::vector<float> weights(kValues);
-  const auto site =
-      Site::Join({.hub = {cluster.SiteAddresses(0), cluster.credential(Role::kSite, 0)},
-                  .name = fmt::format("data-center-{}", number),
-                  .tensors = {{kWeights, weights.data(), 0, kValues}}});
+  const Identity holder{.region = cluster.config.regions[0].name,
+                        .name = fmt::format("data-center-{}", number)};
+  const auto site = Site::Join({.hub = {cluster.SiteAddresses(0), cluster.credential(holder)},
+                                .tensors = {{kWeights, weights.data(), 0, kValues}}});
   HW_TRY(site);
   HW_TRY((*site)->ReportDecay({}));
   for (;; std::this_thread::sleep_for(std::chrono::seconds(1))) {

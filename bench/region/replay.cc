@@ -180,8 +180,6 @@ class Rank final : HubLink::Handler {
 };
 
 Status Replay(const Settings& settings) {
-  const auto tls = TlsContext::Load(settings.hub.credentials);
-  HW_TRY(tls);
   HW_TRY(AddressBook::Parse(settings.hub.address));
   const auto layout = Layout::Of(TransformerOf(settings.values));
   HW_TRY(layout);
@@ -201,6 +199,9 @@ Status Replay(const Settings& settings) {
     hello.set_session(RandomNonce());
     *hello.mutable_model() = ToProto(layout->tensors());
     *hello.mutable_holds() = ToProto(recording.holds);
+    const auto tls =
+        TlsContext::Load(std::filesystem::path(settings.hub.credentials) / (hello.name() + ".pem"));
+    HW_TRY(tls);
     ranks.emplace_back(settings, *tls, std::move(hello), recording, folded);
   }
   while (std::getchar() != EOF) {
@@ -214,7 +215,8 @@ int Main(int argc, char** argv) {
       "Plays sites to a hub until its input ends. For each model it prints the round, the version "
       "and the updates folded so far.");
   app.add_option("--hub", settings.hub.address)->required();
-  app.add_option("--credentials", settings.hub.credentials)->required();
+  app.add_option("--credentials", settings.hub.credentials, "A folder with 0.pem, 1.pem and so on")
+      ->required();
   app.add_option("--values", settings.values)->required()->check(CLI::PositiveNumber);
   app.add_option("--sites", settings.sites)->check(CLI::PositiveNumber);
   app.add_option("--ranks", settings.ranks, "Of each site")->check(CLI::PositiveNumber);

@@ -90,20 +90,23 @@ class SleepingSite {
 }  // namespace
 
 Status RunSites(const Options& options, std::uint32_t group) {
-  const auto credential = IssueCredential(options.authority, {"bench", Role::kSite, "here"});
-  HW_TRY(credential);
-  const auto file =
-      std::filesystem::temp_directory_path() / fmt::format("bench-region-{}.pem", ::getpid());
-  std::ofstream(file) << *credential;
-  const HubAddress hub{options.site_address(0), file};
+  const auto folder =
+      std::filesystem::temp_directory_path() / fmt::format("bench-region-{}", ::getpid());
+  std::filesystem::create_directory(folder);
   Figures figures;
   {
     std::vector<std::jthread> threads;
     for (std::uint32_t index = group; index < options.sites; index += options.groups) {
-      threads.emplace_back([&, index] { SleepingSite(options, index, hub, figures).Run(); });
+      const std::string name = std::to_string(index);
+      const auto credential =
+          IssueCredential(options.authority, {"bench", Role::kSite, "here", name});
+      HW_TRY(credential);
+      std::ofstream(folder / name) << *credential;
+      const HubAddress hub{options.site_address(0), folder / name};
+      threads.emplace_back([&, index, hub] { SleepingSite(options, index, hub, figures).Run(); });
     }
   }
-  std::filesystem::remove(file);
+  std::filesystem::remove_all(folder);
   figures.join.Print("join");
   figures.rejoin.Print("join again");
   figures.seal_to_fold.Print("seal to fold");

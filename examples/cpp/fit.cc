@@ -1,6 +1,6 @@
 // A site in C++ that moves 1,000 weights towards 1.
 //
-//   fit 127.0.0.1:7401 my-run/credentials/site-north.pem
+//   fit 127.0.0.1:7401 my-run/credentials/sites/north/site-1.pem
 #include <headwater/site.h>
 
 #include <chrono>

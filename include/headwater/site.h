@@ -109,7 +109,7 @@ enum class TensorMemory : std::uint8_t {
 struct SiteOptions {
   HubAddress hub;
   // Unique in the region, and the same for all ranks of a site. If empty, it is the name in the
-  // credential, or else this host and process.
+  // credential, and no other will do.
   std::string name;
   std::vector<Tensor> tensors;
   // The run keeps those of its first site, for every site to compare with its own.

@@ -7,7 +7,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Under Accelerate, a loader that drew on two sets trained a batch twice at each break, with no record](accelerate-holds-one-batch-in-all.md)
 - [Accelerate read a stream ahead unnoticed](accelerate-reads-a-stream-ahead.md)
 - [The counter of acknowledged tokens fell while a hub recovered](acknowledged-tokens-start-again.md)
-- [A machine that was never formatted admits no site after a reboot in a cut (open)](added-region-keeps-no-note.md)
+- [A machine that was never formatted admitted no site after a reboot in a cut](added-region-keeps-no-note.md)
 - [After an edit on one rank, the others' advice named no parameter](advice-names-no-parameter.md)
 - [The load that `export` advised took nothing from a folder](advised-load-matches-no-name.md)
 - [Alerts lost sight of a peer once its credential had expired](alerts-lose-an-expired-peer.md)
@@ -314,7 +314,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [The next run on a machine admitted no site](next-run-admits-no-site.md)
 - [An export lacked the last work, for want of a closing version](no-closing-version.md)
 - [Under plain averaging a thin region never got a sketch](no-momentum-gets-no-sketch.md)
-- [A run from a backup of 0.3.0 had no quarantines, and nothing said so (open)](old-backup-drops-quarantines.md)
+- [A run from a backup of 0.3.0 had no quarantines, and nothing said so](old-backup-drops-quarantines.md)
 - [A sound backup of 0.3.0 was refused as malformed](old-backup-with-hidden-file.md)
 - [A program of the last release loaded the new library, and crashed](old-binary-meets-new-library.md)
 - [A replaced head's disk hid a spare's newer copy from `verify --export`](old-disk-hides-a-newer-copy.md)
@@ -343,7 +343,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Sites that rounded differently each trained the whole set](other-cpu-trains-the-set-again.md)
 - [A sound region with another language was quarantined as noise](other-data-is-taken-for-noise.md)
 - [A hub of another history gave a new site its weights before it stopped](other-history-is-served-at-start.md)
-- [A hub of another history runs on once its voters are replaced (open)](other-history-outlives-its-voters.md)
+- [A hub of another history ran on once its voters were replaced](other-history-outlives-its-voters.md)
 - [A site with another RoPE base joined with only a warning](other-rope-joins.md)
 - [The version that ended an outage undid the discount of old work](outage-gain-undoes-discount.md)
 - [An outage's version raises the loss of a job at its noise floor (open)](outage-raises-a-settled-loss.md)
@@ -676,7 +676,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A tensor that was untied after `join` was trained but never sent](untied-tensor-is-never-sent.md)
 - [A frozen tensor that was cast up from fp16 was refused in a bf16 run](upcast-frozen-tensor-is-refused.md)
 - [The manual's upgrade installed the new commands before the drain](upgrade-cannot-drain.md)
-- [The upgrade made a run with one damaged old entry unreadable (partly open)](upgrade-needs-every-entry.md)
+- [The upgrade made a run with one damaged old entry unreadable](upgrade-needs-every-entry.md)
 - [An upgraded run paid out the old release's closing version again](upgrade-repeats-closing.md)
 - [After an upgrade, a packed stream was no longer handed out](upgrade-takes-a-stream-from-the-run.md)
 - [An upgraded run's export said that it lacked tensors which no file needs (a contract)](upgraded-export-warns-of-buffers.md)

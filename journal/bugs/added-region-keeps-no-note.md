@@ -1,4 +1,4 @@
-# A machine that was never formatted admits no site after a reboot in a cut (open)
+# A machine that was never formatted admitted no site after a reboot in a cut
 
 **Found by** an independent test of the core. [The fix for disks of an earlier start](other-history-is-served-at-start.md) caused it, and 0.3.0 doesn't have it.
 
@@ -11,3 +11,5 @@
 **Why the cause stays.** Without it, such a hub may give a site the weights of a run that was started over, which is worse than a wait.
 
 **Test.** `test_a_machine_that_was_never_formatted_admits_a_site_after_a_reboot_in_a_cut` is expected to fail.
+
+**Since 0.5.0.** The note is gone, since [an id for each start](../starts.md) keeps the sites of a new start from an old disk. `test_a_machine_with_only_its_disk_admits_a_site_after_a_reboot_in_a_cut` passes.

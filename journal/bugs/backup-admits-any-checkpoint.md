@@ -15,3 +15,5 @@
 **Cost.** Eight bytes with each model's label. The site is in its region for a moment before it refuses.
 
 **What is left.** A checkpoint or a backup of 0.3.0 has no lineage, and neither has a run from such a backup. A site that saves no state, or a new `Reader`, remembers nothing, and so can't tell an older version from a first one.
+
+**Since 0.5.0.** A checkpoint without a lineage is refused, and the error says to join without the saved state. A run from a backup of 0.3.0 draws its own lineage, so that its descendants take its checkpoints.

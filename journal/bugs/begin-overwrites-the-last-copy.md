@@ -31,3 +31,5 @@ Every machine that runs has the same files and gets the same messages in both, f
 | Wait for the spares only after `format --again` | New machines have no mark of a first format, so it misses this case. It also stops a deliberate new start with a spare down, which `test_a_spare_from_before_format_again_is_refused_and_fences_nobody` requires |
 | Note in the operator's folder that the run has begun | `format` runs on the hub's machine, with a copy of the file that may be from before |
 | Let the spare stop the new history when it returns | Both histories have acknowledged versions by then |
+
+**Since 0.5.0.** `format` is gone. The two runs above now differ in [the operator's permit](../starts.md), which only the first has. The test is `test_no_second_history_begins_while_only_a_spare_that_is_down_has_the_run`.

@@ -1,4 +1,4 @@
-# A run from a backup of 0.3.0 had no quarantines, and nothing said so (open)
+# A run from a backup of 0.3.0 had no quarantines, and nothing said so
 
 **Found by** an independent test of the operator's tools.
 
@@ -9,3 +9,5 @@
 **What is done.** `init` knows an old backup by its record, and names both gaps for those alone. So do the manual and the changelog.
 
 **Test.** `test_a_backup_of_0_3_0_keeps_out_whoever_was_revoked_since_the_folder_was_copied` checks the notes, and is expected to fail for the revoked holder.
+
+**Since 0.5.0.** `init` refuses `--credentials-from` for such a backup, so nobody enters the new run until the operator has issued them a credential. The test is `test_no_credential_is_carried_over_a_backup_of_release_0_3`.

@@ -18,3 +18,5 @@ Then c returns. In each row, every machine that is left has the same disk, memor
 Hubs also [refuse a word](vouch-takes-a-known-old-copy.md) for a disk that they know to be old.
 
 **Tests.** `Recovery.KnownBugAnOldDiskThatPassesForCurrentLosesNoVersion` has the three bad runs. `Recovery.OldDisksBeyondTheLimitLoseNothingThatAnyHubStillHolds` passes.
+
+**Since 0.5.0.** This is a limit, and [the manual](../../docs/guarantees.md#what-the-machines-must-do) has it.

@@ -42,3 +42,5 @@ The cost is that wait, in a pod that is evicted during a cut if none of its site
 **What no fix can reach.** Take a cut-off machine whose files are all from the earlier start, as after a snapshot, or a spare that was the head then and has been down since. In one case the run goes on behind the cut, and in the other it was started over. The hub has the same files and hears the same silence in both,
 and in the first it must keep its region training.
 `test_a_cut_off_hub_refuses_a_disk_of_an_earlier_start_with_the_same_file` passes for a disk, and is expected to fail for a whole machine, and for a volume with a site of the earlier start.
+
+**Since 0.5.0.** The hub still can't tell the two cases apart, but its sites can, with [an id for each start](../starts.md) in their credentials. The test is `test_a_cut_off_machine_whose_files_are_all_of_an_earlier_start_serves_nobody`.

@@ -1,4 +1,4 @@
-# A hub of another history runs on once its voters are replaced (open)
+# A hub of another history ran on once its voters were replaced
 
 **Found by** an independent test of earlier leads.
 
@@ -13,3 +13,5 @@ Three of five regions had briefly run on old snapshots, and the other true voter
 Neither was built. `init --again` avoids the case, since the hub then refuses its disk at the start.
 
 **Test.** `OtherHistories.KnownBugAHubStopsThoughItsOwnVotersWereReplaced` is expected to fail.
+
+**Since 0.5.0.** With [an id for each start](../starts.md), a hub from before the run was started over refuses its disk, or fails every handshake. What is left needs a start that has forked, which [the manual](../../docs/guarantees.md#what-the-machines-must-do) lists as a limit. Its test is kept for that case.

@@ -17,3 +17,5 @@ Revoking the shared credential along with any site would stop every sound site t
 
 Members are trusted in other ways too, for which nothing was tried. A site can lie about its work. A hub's credential may do all that the operator's may, and taking that away would gain little, since a hub that leads writes the ledger.
 Whoever has the authority's key can sign all that the operator can, so a message that replaced the key would be as good from the thief. The way out is a run from a backup without `--credentials-from`.
+
+**Since 0.5.0.** No hub admits a shared credential, so the rule for names is gone, and so is the return under another name.

@@ -1,4 +1,4 @@
-# The upgrade made a run with one damaged old entry unreadable (partly open)
+# The upgrade made a run with one damaged old entry unreadable
 
 **Found by** an independent test of the operator's tools.
 
@@ -15,3 +15,5 @@ Reading the old snapshot was turned down: it lacks what this release takes from 
 
 **What is left.** With other regions a hub must start, since a peer usually has the entry. If none has, the run is lost, and that case of the test is expected to fail.
 A hub's workers have no ledger, so they can't tell, and convert their disks. The upgrade's steps now say to check with the old release first.
+
+**Since 0.5.0.** Every head refuses such a disk, whatever its peers may have, and workers convert nothing. The cost is a step by hand where a peer would have mended it. The test is `test_an_upgrade_leaves_a_disk_alone_that_it_cannot_replay`.

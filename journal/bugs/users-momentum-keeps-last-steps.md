@@ -39,6 +39,7 @@ A first form carried only the part of the look that was new. A drawn test then f
 An independent test of the fix had a site that paused, and each short version then took G back by up to five versions' work. The momentum now follows the usual length, as the default rule's does: `RuleChange.AShortVersion*`.
 The same test found that a short last version made the closing pay M out at that version's momentum, which added 52 steps to 207. After a version with a carry, the closing is now just the prediction.
 
-**Still open.** A run that had its constants under 0.3.0 keeps the short look, since its M holds repeated work.
+**A run of 0.3.0** at first kept the short look, since its M holds repeated work. Since 0.5.0 it pays M out, as after a change of the rule, and then takes the long look.
+Refusing to train was planned, but its cure would have been that very change by hand. Clearing M at once would drop work. An export during those `1 / (1 - mu)` versions still lacks a part of its last steps.
 
-**Tests.** `test_an_export_under_a_users_momentum_holds_its_last_steps`, the test before it, and `RuleChange.AClosingVersionHoldsEachStep*`. The run of 0.3.0 is expected to fail.
+**Tests.** `test_an_export_under_a_users_momentum_holds_its_last_steps`, the test before it, and `RuleChange.AClosingVersionHoldsEachStep*`.

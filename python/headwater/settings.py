@@ -3,7 +3,6 @@
 import json
 import os
 import re
-import socket
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass
@@ -47,15 +46,14 @@ def find_settings(
     file = file.expanduser()
     if not file.exists():
         raise HeadwaterError(
-            f"there is no credential at {file}. `headwater init` and `headwater up` write one for "
-            "each region, as RUN/credentials/site-REGION.pem: pass it as credentials=, name it in "
+            f"there is no credential at {file}. `headwater issue` and `headwater up` write each "
+            "site's as RUN/credentials/sites/REGION/NAME.pem: pass it as credentials=, name it in "
             f"HEADWATER_CREDENTIALS, or copy it to {USUAL_CREDENTIALS}"
         )
     region, own_name = _native.holder_of(str(file))
     name = name or os.environ.get("HEADWATER_SITE") or own_name
-    passing_name = f"{socket.gethostname()}-{os.getpid()}"
     seen, leads = (None, ()) if state is None else read_state(state)
-    return Settings(hub, str(file), name or passing_name, region, seen, leads)
+    return Settings(hub, str(file), name, region, seen, leads)
 
 
 def read_state(state: Mapping[str, object]) -> tuple[Seen, tuple[Lead, ...]]:

@@ -230,8 +230,9 @@ Error HubFinder::Failure(const ClusterFolder& cluster, std::string what) const {
       what += fmt::format("\n  {}: {}", cluster.config.regions[id].name, Printable(trouble));
     }
   }
-  const bool replaced = std::ranges::all_of(
-      lines_, [](const Line& line) { return line.error.ends_with(kOtherBranch); });
+  const bool replaced = std::ranges::all_of(lines_, [](const Line& line) {
+    return line.error.ends_with(kOtherBranch) || line.error.ends_with(kOtherStart);
+  });
   return {replaced ? ErrorCode::kRefused : ErrorCode::kUnavailable, std::move(what)};
 }
 

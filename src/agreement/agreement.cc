@@ -309,6 +309,8 @@ bool Agreement::takes_over() const { return roles_->acceptor.record().takes_over
 
 Result<bool> Agreement::BeginRun() { return roles_->recovery.BeginRun(); }
 
+Result<bool> Agreement::HasRunBegun() const { return roles_->recovery.HasRunBegun(); }
+
 bool Agreement::TrustOwnLedger() {
   return roles_->recovered = roles_->recovered || roles_->DiskIsWhole();
 }

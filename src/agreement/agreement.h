@@ -94,6 +94,8 @@ class Agreement {
   // an answer from every machine of every region that isn't removed. It changes nothing if any has
   // a part of a run: it returns true if that is a head, and otherwise fails.
   Result<bool> BeginRun();
+  // What BeginRun would return. It changes nothing.
+  [[nodiscard]] Result<bool> HasRunBegun() const;
   // Whether Vouch would succeed, and has not yet.
   [[nodiscard]] bool may_be_vouched_for() const;
   // Whether it recovers, and too few replicas answer for that.

@@ -307,8 +307,7 @@ void Recovery::Vouch() {
   vouched_ = true;
 }
 
-// The word does no more than a format, so the roll call decides.
-Result<bool> Recovery::BeginRun() {
+Result<bool> Recovery::HasRunBegun() const {
   if (roll_call_.found_run()) return true;
   if (intact_) return false;
   if (machine_.value_or(0) != 0) {
@@ -316,6 +315,13 @@ Result<bool> Recovery::BeginRun() {
                  "a spare has stripe 0; start the machine with --stripe 0"};
   }
   HW_TRY(CheckRunIsNew());
+  return false;
+}
+
+// The word does no more than a formatted disk, so the roll call decides.
+Result<bool> Recovery::BeginRun() {
+  Result<bool> has_begun = HasRunBegun();
+  if (!has_begun.ok() || *has_begun || intact_) return has_begun;
   // One that has had an epoch may have promised something, and recovers from the others.
   if (stage_ == Stage::kLearning && acceptor_.newest_epoch(acceptor_.voter_id()) == 0)
     Begin(Stage::kIntroducing);

@@ -32,8 +32,9 @@ class Recovery {
   [[nodiscard]] const char* AgainstVouching() const;
   // Requires that nothing is against it.
   void Vouch();
-  // As Agreement::BeginRun.
+  // These two as in Agreement.
   Result<bool> BeginRun();
+  [[nodiscard]] Result<bool> HasRunBegun() const;
 
   [[nodiscard]] bool displaced() const { return displaced_; }
   // Whether it has an operator's word or its counter's, and still recovers.

@@ -17,7 +17,6 @@ int Main(int count, char** words) {
                    "Example, a cluster on this machine:\n  headwater up my-run");
   // In the order of the help.
   AddInit(line);
-  AddFormat(line);
   AddChanges(line);
   AddPlan(line);
   AddCredentials(line);

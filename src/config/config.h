@@ -119,7 +119,7 @@ struct ClusterConfig {
 
   std::string text;  // Of the file.
 
-  // Tells apart the runs that have one authority. Empty in the first of them.
+  // Tells apart the runs that have one authority and an unnamed start. Empty in the first of them.
   [[nodiscard]] std::string branch() const { return backup + id; }
 
   [[nodiscard]] std::vector<RegionId> replicas() const {

@@ -69,22 +69,22 @@ Result<std::vector<RegionId>> ClusterFolder::Select(const std::string& region) c
   return selected;
 }
 
-Path ClusterFolder::credential(Role role, RegionId region) const {
-  return credential({.role = role, .region = config.regions[region].name});
+Path ClusterFolder::hub_credential(RegionId region) const {
+  return credential({.role = Role::kHub, .region = config.regions[region].name});
 }
 
 Path ClusterFolder::credential(const Identity& holder) const {
   const Path folder = authority().parent_path();
   if (holder.role == Role::kOperator) return folder / "operator.pem";
   if (holder.role == Role::kReader) return folder / "readers" / (holder.name + ".pem");
-  if (!holder.name.empty()) return folder / "sites" / holder.region / (holder.name + ".pem");
-  return folder / fmt::format("{}-{}.pem", NameOf(holder.role), holder.region);
+  if (holder.role == Role::kHub) return folder / fmt::format("hub-{}.pem", holder.region);
+  return folder / "sites" / holder.region / (holder.name + ".pem");
 }
 
 Path ClusterFolder::BestCredential(RegionId region) const {
   if (!chosen_credential.empty()) return chosen_credential;
   // The operator's folder may have thousands of files.
-  Path best = credential(Role::kOperator, region);
+  Path best = credential({.role = Role::kOperator});
   if (Exists(best)) return best;
   constexpr std::array kWeakestFirst{Role::kSite, Role::kReader, Role::kHub, Role::kOperator};
   std::optional<std::tuple<bool, std::ptrdiff_t, bool>> strongest;
@@ -95,7 +95,7 @@ Path ClusterFolder::BestCredential(RegionId region) const {
       continue;
     }
     const std::tuple strength(
-        holder->expires_at > WallNow(),
+        holder->expires_at > WallNow() && !holder->shared(),
         std::ranges::find(kWeakestFirst, holder->role) - kWeakestFirst.begin(),
         holder->region == config.regions[region].name);
     if (strongest >= strength) continue;
@@ -133,40 +133,6 @@ std::vector<Path> ClusterFolder::CredentialFiles() const {
 
 Path ClusterFolder::data(RegionId region, MachineId machine, const std::string& chosen) const {
   return chosen.empty() ? dir / "data" / MachineName(region, machine) : Path(chosen);
-}
-
-Path ClusterFolder::format_mark(RegionId region, MachineId machine) const {
-  return dir / "formatted" / MachineName(region, machine);
-}
-
-Path ClusterFolder::revocations_copy(RegionId region, MachineId machine) const {
-  return format_mark(region, machine) += "@revoked";
-}
-
-Path ClusterFolder::history_mark(RegionId region, MachineId machine) const {
-  return format_mark(region, machine) += "@history";
-}
-
-Result<std::uint64_t> ClusterFolder::Formats(RegionId region, MachineId machine) const {
-  const auto lines = ReadIfAny(format_mark(region, machine));
-  HW_TRY(lines);
-  return static_cast<std::uint64_t>(std::ranges::count(lines->value_or(""), '\n'));
-}
-
-Status ClusterFolder::NoteFormat(RegionId region, MachineId machine, const Path& data) const {
-  const Path mark = format_mark(region, machine);
-  const auto lines = ReadIfAny(mark);
-  HW_TRY(lines);
-  return PublishFile(mark, Readers::kAnyone, AsBytes(lines->value_or("") + data.string() + "\n"));
-}
-
-bool ClusterFolder::AnyFormatted() const {
-  for (RegionId region = 0; region < config.regions.size(); ++region) {
-    for (MachineId machine = 0; machine < config.stripes; ++machine) {
-      if (Exists(format_mark(region, machine))) return true;
-    }
-  }
-  return false;
 }
 
 std::string ClusterFolder::MachineName(RegionId region, MachineId machine) const {

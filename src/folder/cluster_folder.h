@@ -30,7 +30,7 @@ struct ClusterFolder {
   [[nodiscard]] Result<std::vector<RegionId>> Select(const std::string& region) const;
 
   [[nodiscard]] Path authority() const { return dir / "credentials" / "authority.pem"; }
-  [[nodiscard]] Path credential(Role role, RegionId region) const;
+  [[nodiscard]] Path hub_credential(RegionId region) const;
   [[nodiscard]] Path credential(const Identity& holder) const;
   // For talking to that region's hub: the one that the user chose, or else the strongest anywhere
   // under DIR/credentials, whatever its file is called.
@@ -42,15 +42,8 @@ struct ClusterFolder {
   [[nodiscard]] std::vector<Path> CredentialFiles() const;
   // `chosen`, unless it is empty.
   [[nodiscard]] Path data(RegionId region, MachineId machine, const std::string& chosen = "") const;
-  // Lies outside the data folder, so that losing that disk doesn't make formatting look safe.
-  [[nodiscard]] Path format_mark(RegionId region, MachineId machine) const;
-  // The machine's second copy of the revocations, which outlasts its disk in the same way.
-  [[nodiscard]] Path revocations_copy(RegionId region, MachineId machine) const;
-  [[nodiscard]] Path history_mark(RegionId region, MachineId machine) const;
-  // How often `format` has run for that machine. Its mark has a line for each time.
-  [[nodiscard]] Result<std::uint64_t> Formats(RegionId region, MachineId machine) const;
-  Status NoteFormat(RegionId region, MachineId machine, const Path& data) const;
-  [[nodiscard]] bool AnyFormatted() const;
+  // `init` writes it with each new start's id, and `begin` uses it up. So a start begins once.
+  [[nodiscard]] Path permit() const { return dir / "permit-to-begin"; }
 
   // The region's name, and for any machine but its first, that machine's number.
   [[nodiscard]] std::string MachineName(RegionId region, MachineId machine) const;

@@ -14,7 +14,6 @@
 #include "hub/background_log.h"
 #include "hub/copies/keeper.h"
 #include "hub/copies/lender.h"
-#include "hub/history_mark.h"
 #include "hub/life/life_cycle.h"
 #include "hub/lobby.h"
 #include "hub/machine_status.h"
@@ -171,15 +170,12 @@ class Machine final : public Hub {
   void Run() {
     for (; !Over(); std::this_thread::sleep_for(kPoll)) {
       ShowConfig();
-      MarkHistory();
       if (const std::uint64_t failures = files_->failures();
           std::exchange(disk_failures_, failures) != failures)
         peers_->OnDiskFailed();
       Handle(&LifeCycle::OnTick,
              LifeCycle::Facts{.stint = peers_->stint(),
-                              .start = peers_->start(),
-                              .on_disk = {disk_.claim(), disk_.start()},
-                              .outlived = peers_->outlived(),
+                              .on_disk = disk_.claim(),
                               .offered = peers_->has_offer(),
                               .conflict = peers_->conflict(),
                               .nameless_copy = HasNamelessCopy()},
@@ -192,13 +188,6 @@ class Machine final : public Hub {
       }
     }
     Do(LifeCycle::Close());
-  }
-
-  // A hub is stocked only under a leader.
-  void MarkHistory() {
-    const std::uint64_t origin = peers_->stocked_origin();
-    if (origin != 0 && std::exchange(marked_origin_, origin) != origin)
-      WriteHistoryMark(options_.history_mark, origin);
   }
 
   // A disk with a record passes for one that has been told who is revoked.
@@ -327,7 +316,7 @@ class Machine final : public Hub {
   }
 
   void Do(const LifeCycle::Record& record) {
-    const Status recorded = disk_.Record(record.place.claim, record.place.start);
+    const Status recorded = disk_.Record(record.claim);
     if (!recorded.ok()) Handle(&LifeCycle::OnNotRecorded, recorded.error(), Clock::now());
   }
 
@@ -388,7 +377,6 @@ class Machine final : public Hub {
   std::shared_ptr<regional::KeptRounds> kept_rounds_ = std::make_shared<regional::KeptRounds>();
   std::unique_ptr<SparePort> spare_port_;
   std::uint64_t disk_failures_ = 0;
-  std::uint64_t marked_origin_ = 0;
   Instant show_files_at_;
   std::shared_ptr<const ClusterConfig> shown_config_;
 
@@ -411,16 +399,17 @@ class Machine final : public Hub {
   std::jthread lender_;
 };
 
-// Several runs may have one name, one authority and one backup.
-DiskOrigin OriginOf(const HubOptions& options) {
-  Digest run = options.tls.authority();
-  for (const std::string& key : {options.config.backup, options.config.id}) {
-    if (!key.empty()) run = DigestOfParts(std::array{run, DigestOf(AsBytes(key))});
-  }
-  return {run, options.restarts};
-}
-
 }  // namespace
+
+// Several runs may have one name, one authority and one backup.
+DiskOrigin OriginOf(const ClusterConfig& config, const TlsContext& tls) {
+  Digest run = tls.authority();
+  for (const std::string& key : {config.backup, config.id, tls.identity().starts.front()}) {
+    if (!key.empty() && key != kUnnamedStart)
+      run = DigestOfParts(std::array{run, DigestOf(AsBytes(key))});
+  }
+  return {run};
+}
 
 Result<std::unique_ptr<Hub>> Hub::Start(HubOptions options) {
   if (const Status added = options.tls.AddRevocations(options.config.revoked); !added.ok()) {
@@ -430,14 +419,14 @@ Result<std::unique_ptr<Hub>> Hub::Start(HubOptions options) {
   }
   auto files = std::make_unique<WatchedFiles>(FileSystem::Real());
   auto disk = MachineDisk::Open(options.config, options.self, options.machine, options.data_dir,
-                                options.runtime_dir, *files, OriginOf(options));
+                                options.runtime_dir, *files, OriginOf(options.config, options.tls));
   HW_TRY(disk);
   NoteExpected(FileSystem::Real(), options.data_dir / kClaimFile);
   std::error_code ignored;
   const bool gave_up = std::filesystem::remove(options.runtime_dir / kGaveUpFile, ignored);
   if (gave_up) spdlog::warn("its disk failed, so it leaves a spare some time to take its stripe");
   auto peers = Peers::Start(options.config, options.live, options.self, options.machine,
-                            options.tls, disk->claim(), disk->start(), gave_up);
+                            options.tls, disk->claim(), gave_up);
   HW_TRY(peers);
   auto machine = std::make_unique<Machine>(std::move(options), std::move(files), *std::move(disk),
                                            *std::move(peers));

@@ -6,6 +6,7 @@
 #include "hub/hub_options.h"
 #include "hub/stop_limit.h"
 #include "monitor/hub_status.h"
+#include "store/disk_owner.h"
 
 namespace headwater {
 
@@ -28,5 +29,8 @@ class Hub {
   // While it serves no stripe, only a loan of its disk moves.
   virtual Motion motion() = 0;
 };
+
+// What the disks say of the start that `tls` is of.
+DiskOrigin OriginOf(const ClusterConfig& config, const TlsContext& tls);
 
 }  // namespace headwater

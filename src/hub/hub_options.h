@@ -28,8 +28,6 @@ struct HubOptions {
   TlsContext tls;
   std::filesystem::path data_dir;
   std::filesystem::path runtime_dir;  // In memory, so that a reboot empties it.
-  std::filesystem::path history_mark;
-  std::uint64_t restarts = 0;  // As in DiskOrigin.
   GivenWeights first_weights;
   // Fails if this machine can't begin a run with that model.
   std::function<Status(const Layout&)> fits;

@@ -13,7 +13,6 @@
 #include "base/try.h"
 #include "global/head/head.h"
 #include "global/head/idle_region.h"
-#include "hub/history_mark.h"
 #include "hub/life/head_life.h"
 #include "hub/machines/order_lines.h"
 #include "ledger/data_history.h"
@@ -43,24 +42,24 @@ class RunningHead final : private HubView, public StripeHost {
     const HubOptions& options = assignment().options;
     CallWitnesses(journal);
     HW_TRY(Open());
-    head_.emplace(
-        config(),
-        HeadOptions{.self = options.self,
-                    .nonce = RandomNonce(),
-                    .journal = std::move(journal),
-                    .machine = options.has_spares() ? std::optional(options.machine) : std::nullopt,
-                    .last_origin = ReadHistoryMark(options.history_mark)},
-        HeadPorts{mesh(), *spdlog::default_logger(), Clock::now, store().journal(), idle_,
-                  std::bind_front(&RunningHead::OrderGlobal, this),
-                  [] { return std::time(nullptr); },
-                  [this] { return shift_.lines && !shift_.lines->cut(); },
-                  [this] {
-                    const Rates rates = assignment().monitor.rates();
-                    return std::max(rates.mean_out_mbit_s, rates.mean_in_mbit_s) * config().stripes;
-                  },
-                  [this] { return assignment().peers.Roll(); },
-                  [this] { return links_->witnesses().AwaitBriefly(); },
-                  [this] { return links_->witnesses().present(); }});
+    head_.emplace(config(),
+                  HeadOptions{.self = options.self,
+                              .nonce = RandomNonce(),
+                              .journal = std::move(journal),
+                              .machine = options.has_spares() ? std::optional(options.machine)
+                                                              : std::nullopt},
+                  HeadPorts{mesh(), *spdlog::default_logger(), Clock::now, store().journal(), idle_,
+                            std::bind_front(&RunningHead::OrderGlobal, this),
+                            [] { return std::time(nullptr); },
+                            [this] { return shift_.lines && !shift_.lines->cut(); },
+                            [this] {
+                              const Rates rates = assignment().monitor.rates();
+                              return std::max(rates.mean_out_mbit_s, rates.mean_in_mbit_s) *
+                                     config().stripes;
+                            },
+                            [this] { return assignment().peers.Roll(); },
+                            [this] { return links_->witnesses().AwaitBriefly(); },
+                            [this] { return links_->witnesses().present(); }});
     options.live->Hear(head_->voters());
     life_.OnProgress({.votes = head_->agreement().may_vote()});
     Take(links_->crew().TakeTurn().value());
@@ -286,6 +285,7 @@ class RunningHead final : private HubView, public StripeHost {
       if (const auto others = assignment().peers.ShownElsewhere()) head_->OnShownElsewhere(*others);
     }
     head_->AskForTurn(wants_turn_ || assignment().peers.PrefersSpare());
+    SwapRevocations();
     head_->OnTick();
     SettleAll();
     has_turn_ = head_->has_turn();
@@ -296,6 +296,19 @@ class RunningHead final : private HubView, public StripeHost {
           head_->agreement().ledger().ClaimsBeside(assignment().options.self));
     }
     NoteProgress();
+  }
+
+  // The machine's list and the ledger each get what only the other has.
+  void SwapRevocations() {
+    const TlsContext& tls = assignment().options.tls;
+    const std::vector<std::string>& recorded = head_->agreement().ledger().revocations();
+    if (std::exchange(recorded_revocations_, recorded.size()) != recorded.size()) {
+      const Status added = tls.AddRevocations(fmt::to_string(fmt::join(recorded, "\n")));
+      if (!added.ok()) spdlog::warn("of the ledger's revocations, {}", added.error().message);
+    }
+    if (const std::uint64_t revision = tls.revision();
+        std::exchange(revocations_revision_, revision) != revision)
+      head_->OnRevocations(tls.revocations());
   }
 
   void NoteProgress() {
@@ -568,7 +581,8 @@ class RunningHead final : private HubView, public StripeHost {
     });
   }
 
-  Result<bool> BeginRun() override {
+  Result<bool> BeginRun(bool only_asks) override {
+    if (only_asks) return Ask([this] { return head_->agreement().HasRunBegun(); });
     Result<bool> has_begun = Ask([this] { return head_->BeginRun(); });
     // All disks of a new run are new, so none could tell another who is revoked.
     const TlsContext& tls = assignment().options.tls;
@@ -612,6 +626,8 @@ class RunningHead final : private HubView, public StripeHost {
   std::optional<std::pair<Shown, bool>> told_shown_;
   std::optional<VersionNumber> timed_version_;
   std::uint64_t version_time_s_ = 0;
+  std::size_t recorded_revocations_ = 0;
+  std::uint64_t revocations_revision_ = 0;
 
   Shift shift_;  // Only for the control thread.
   IdleRegion idle_;

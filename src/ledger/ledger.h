@@ -116,6 +116,7 @@ class Ledger {
   [[nodiscard]] const data::Positions& positions() const { return state_.positions; }
   [[nodiscard]] Books books(RegionId region) const;
   [[nodiscard]] const Quarantines& quarantines() const { return state_.quarantines; }
+  [[nodiscard]] const std::vector<std::string>& revocations() const { return state_.revocations; }
   [[nodiscard]] const proto::Drains& drains() const { return state_.drains; }
   [[nodiscard]] Verdict Lookup(const DeltaId& delta) const;
   // The index of the manifest that judged `delta`. Zero if none did.

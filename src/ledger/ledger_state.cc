@@ -69,6 +69,8 @@ void LedgerState::Take(const proto::Manifest& manifest, const Digest& digest) {
   TakeWork(*this, manifest);
   quarantines.Take(manifest);
   TakeDrains(drains, manifest);
+  revocations.insert(revocations.end(), manifest.revocations().begin(),
+                     manifest.revocations().end());
   if (manifest.has_restore()) restores.push_back(manifest.version());
   TakeAttested(manifest, attested);
   if (manifest.has_model()) {
@@ -93,8 +95,10 @@ void TakeAttested(const proto::Manifest& manifest, LedgerState::Attested& attest
 
 Progress After(Progress progress, const proto::Manifest& manifest) {
   if (!manifest.has_payload()) return progress;
-  if (manifest.has_legacy()) return FromProto(manifest.legacy().progress());
-  if (manifest.has_model()) progress.lineage = LineageOf(manifest);
+  if (manifest.has_legacy()) progress = FromProto(manifest.legacy().progress());
+  // A backup of release 0.3 has none to pass on.
+  if (manifest.has_model() && progress.lineage == 0) progress.lineage = LineageOf(manifest);
+  if (manifest.has_legacy()) return progress;
   progress.steps += manifest.steps();
   if (manifest.restore().has_rewind()) {
     progress.steps = manifest.restore().rewind().steps();

@@ -45,6 +45,7 @@ struct LedgerState {
   std::map<RegionId, Books> books;
   Quarantines quarantines;
   proto::Drains drains;
+  std::vector<std::string> revocations;  // In the order of their entries.
   data::Positions positions;
 
   std::vector<Chapter> chapters;  // The last may still grow.
@@ -64,7 +65,7 @@ struct LedgerState {
   }
   [[nodiscard]] LedgerIndex IndexOf(VersionNumber version) const;
 
-  friend HW_FIELDS(LedgerState, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t);
+  friend HW_FIELDS(LedgerState, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u);
 };
 
 void TakeAttested(const proto::Manifest& manifest, LedgerState::Attested& attested);

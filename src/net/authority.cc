@@ -1,11 +1,13 @@
 #include "net/authority.h"
 
+#include <fmt/format.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
 #include "base/check.h"
+#include "base/digest.h"
 #include "base/try.h"
 #include "net/openssl.h"
 #include "net/revocations.h"
@@ -33,6 +35,14 @@ Key MakeKey() {
   HW_CHECK(key != nullptr);
   return key;
 }
+
+bool SetStarts(X509& certificate, const std::vector<std::string>& starts) {
+  const Owned<ASN1_STRING, ASN1_STRING_free> words(ASN1_IA5STRING_new());
+  return ASN1_STRING_set(words.get(), fmt::to_string(fmt::join(starts, " ")).c_str(), -1) == 1 &&
+         X509_add1_ext_i2d(&certificate, kStartsExtension, words.get(), 0, X509V3_ADD_REPLACE) == 1;
+}
+
+std::string NewStartId() { return fmt::format("{:016x}", RandomNonce()); }
 
 // `issuer` is null for the authority's own certificate.
 Result<Certificate> Certify(const Identity& holder, EVP_PKEY& key, const X509* issuer,
@@ -76,7 +86,7 @@ Result<Certificate> Certify(const Identity& holder, EVP_PKEY& key, const X509* i
       X509_set_issuer_name(made.get(),
                            issuer == nullptr ? subject : X509_get_subject_name(issuer)) == 1 &&
       X509_set_pubkey(made.get(), &key) == 1 &&
-      X509_add_ext(made.get(), constraints.get(), -1) == 1 &&
+      X509_add_ext(made.get(), constraints.get(), -1) == 1 && SetStarts(*made, holder.starts) &&
       X509_sign(made.get(), &issuer_key, nullptr) > 0;
   if (!signed_it) {
     return Error{ErrorCode::kInvalid, "can't sign a certificate: " + TakeOpenSslError()};
@@ -110,9 +120,23 @@ Result<std::string> MakeAuthority(const std::string& run) {
   if (run.empty()) return Error{ErrorCode::kInvalid, "a run needs a name"};
   const Key key = MakeKey();
   const auto certificate =
-      Certify({.run = run, .issued_at = WallNow(), .expires_at = kNever}, *key, nullptr, *key);
+      Certify({.run = run, .issued_at = WallNow(), .expires_at = kNever, .starts = {NewStartId()}},
+              *key, nullptr, *key);
   HW_TRY(certificate);
   return PemText(*key, {certificate->get()});
+}
+
+Result<std::string> NextStart(const std::string& authority_pem, const std::string& run,
+                              EarlierSites sites) {
+  const auto authority = OpenAuthority(authority_pem, {.run = run, .role = Role::kOperator});
+  HW_TRY(authority);
+  X509& certificate = *authority->certificates[0];
+  std::vector<std::string> starts;
+  if (sites == EarlierSites::kAdmitted) starts = StartsOf(certificate);
+  starts.insert(starts.begin(), NewStartId());
+  HW_CHECK(SetStarts(certificate, starts) &&
+           X509_sign(&certificate, authority->key.get(), nullptr) > 0);
+  return PemText(*authority->key, {&certificate});
 }
 
 Result<std::string> IssueCredential(const std::string& authority_pem, const Identity& holder) {
@@ -122,6 +146,7 @@ Result<std::string> IssueCredential(const std::string& authority_pem, const Iden
   if (dated.issued_at == WallTime()) dated.issued_at = WallNow();
   if (dated.expires_at == WallTime()) dated.expires_at = WallNow() + kCredentialLifetime;
   const X509* issuer = authority->certificates[0].get();
+  dated.starts = StartsOf(*issuer);
   const Key key = MakeKey();
   const auto certificate = Certify(dated, *key, issuer, *authority->key);
   HW_TRY(certificate);

@@ -75,6 +75,8 @@ class Channel {
   virtual void LimitFrames(std::size_t header_bytes, std::size_t body_bytes) = 0;
 
   [[nodiscard]] virtual const Identity& peer() const = 0;
+  // The same, or a later one that the peer has proved since. Only for the executor.
+  [[nodiscard]] virtual const Identity& credential() const = 0;
   // For a dialer: the site_address that the cluster file has for the machine that answered, which a
   // gateway hides. Empty if that machine didn't say.
   [[nodiscard]] virtual const std::string& machine() const = 0;
@@ -85,9 +87,6 @@ class Channel {
   [[nodiscard]] virtual Status KnowsWhoIsRevoked() const = 0;
   // As TlsContext::revocations.
   [[nodiscard]] virtual std::string revocations() const = 0;
-  // A peer with its region's shared credential goes by this name from now on. Fails, with the
-  // channel still open, if a site of that name was ever revoked.
-  virtual Status GoesBy(const std::string& name) = 0;
   [[nodiscard]] virtual asio::any_io_executor executor() = 0;
   [[nodiscard]] virtual asio::ip::tcp::socket& socket() = 0;
 };

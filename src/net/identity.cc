@@ -25,6 +25,13 @@ std::string Identity::Holder() const {
   return fmt::format("site {:?} of {:?}", name, region);
 }
 
+bool OfOneStart(const Identity& one, const Identity& other) {
+  const Identity& host = MayOperate(one) ? one : other;
+  const Identity& guest = MayOperate(one) ? other : one;
+  return MayOperate(guest) ? guest.starts.front() == host.starts.front()
+                           : std::ranges::count(host.starts, guest.starts.front()) > 0;
+}
+
 std::string_view NameOf(Role role) { return kRoleNames.at(static_cast<std::size_t>(role)); }
 
 std::optional<Role> RoleNamed(std::string_view name) {

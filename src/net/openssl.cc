@@ -2,15 +2,23 @@
 
 #include <openssl/err.h>
 #include <openssl/pem.h>
+#include <openssl/x509v3.h>
 
 #include <charconv>
 #include <ctime>
+#include <iterator>
+#include <sstream>
 
 namespace headwater {
 
 namespace {
 
 using Signing = Owned<EVP_MD_CTX, EVP_MD_CTX_free>;
+
+std::string TextIn(const ASN1_STRING& value) {
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(&value)),
+          static_cast<std::size_t>(ASN1_STRING_length(&value))};
+}
 
 std::optional<WallTime> TimeField(const X509& certificate, int field) {
   const std::string text = SubjectField(certificate, field);
@@ -50,9 +58,16 @@ std::string SubjectField(const X509& certificate, int field) {
   const X509_NAME* subject = X509_get_subject_name(&certificate);
   const int index = X509_NAME_get_index_by_NID(subject, field, -1);
   if (index < 0) return {};
-  const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
-  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
-          static_cast<std::size_t>(ASN1_STRING_length(value))};
+  return TextIn(*X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
+}
+
+std::vector<std::string> StartsOf(const X509& certificate) {
+  const Owned<ASN1_STRING, ASN1_STRING_free> value(static_cast<ASN1_STRING*>(
+      X509_get_ext_d2i(&certificate, kStartsExtension, nullptr, nullptr)));
+  std::istringstream words(value ? TextIn(*value) : "");
+  std::vector<std::string> starts(std::istream_iterator<std::string>(words), {});
+  if (starts.empty()) starts.emplace_back(kUnnamedStart);
+  return starts;
 }
 
 Result<Identity> IdentityOf(const X509& certificate) {
@@ -67,7 +82,8 @@ Result<Identity> IdentityOf(const X509& certificate) {
                   .name = SubjectField(certificate, NID_commonName),
                   .issued_at = TimeField(certificate, kIssuedAtField).value_or(WallTime()),
                   .expires_at = WallTime(std::chrono::seconds(::timegm(&expiry))),
-                  .issuer_knew = TimeField(certificate, kIssuerKnewField)};
+                  .issuer_knew = TimeField(certificate, kIssuerKnewField),
+                  .starts = StartsOf(certificate)};
 }
 
 Result<Signature> Sign(EVP_PKEY& key, std::string_view message) {

@@ -32,6 +32,9 @@ inline constexpr std::size_t kMaxPemBytes = std::size_t{64} << 10;
 // The part of a subject that holds Identity::issued_at. Without it, that is the start of 1970.
 inline constexpr int kIssuedAtField = NID_dnQualifier;
 inline constexpr int kIssuerKnewField = NID_generationQualifier;
+// The extension that holds Identity::starts, as words. The authority's subject must stay as it is,
+// since the credentials of earlier starts name it.
+inline constexpr int kStartsExtension = NID_netscape_comment;
 
 struct Pem {
   Key key;
@@ -51,6 +54,8 @@ int NoPassword(char* buffer, int size, int writing, void* user);
 // Leaves out what it can't read.
 Pem ParsePem(const std::string& text);
 std::string SubjectField(const X509& certificate, int field);
+// Never empty.
+std::vector<std::string> StartsOf(const X509& certificate);
 Result<Identity> IdentityOf(const X509& certificate);
 
 // Ed25519. Each use begins its message in its own way, so that no signature passes for another.

@@ -25,5 +25,9 @@ inline bool IsOtherProtocol(std::string_view failure) {
 // A dial's failure at a hub that shares the authority, as TlsContext::InBranch says.
 inline constexpr std::string_view kOtherBranch =
     "that address now has another run of this name, whose cluster file has another id or backup";
+// The same where the credentials tell, as OfOneStart says.
+inline constexpr std::string_view kOtherStart =
+    "the hub and the caller have credentials of different starts of the run; give the one that is "
+    "out of date its credential from the run's present folder";
 
 }  // namespace headwater

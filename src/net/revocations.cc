@@ -76,7 +76,7 @@ Status Revocations::Merge(std::string_view text, EVP_PKEY& authority, bool only_
     const std::string_view line = Trimmed(text.substr(0, end));
     text.remove_prefix(std::min(end + 1, text.size()));
     if (line.empty() || line.starts_with('#') || (only_hubs && IsOfAnotherRole(line))) continue;
-    const Status taken = Take(line, authority);
+    const Status taken = Take(line, &authority);
     if (taken.ok() || bad_lines++ > 0) continue;
     first_failure =
         Error{taken.error().code, fmt::format("line {} {}", number, taken.error().message)};
@@ -84,7 +84,9 @@ Status Revocations::Merge(std::string_view text, EVP_PKEY& authority, bool only_
   return first_failure;
 }
 
-Status Revocations::Take(std::string_view line, EVP_PKEY& authority) {
+void Revocations::Trust(std::string_view line) { std::ignore = Take(line, nullptr); }
+
+Status Revocations::Take(std::string_view line, EVP_PKEY* authority) {
   std::string_view claim = line;
   const std::string signature(PopWord(claim));
   std::string_view holder = claim;
@@ -95,7 +97,7 @@ Status Revocations::Take(std::string_view line, EVP_PKEY& authority) {
 
   const auto known = entries_.find(std::string(holder));
   if (known != entries_.end() && issued_before <= known->second.issued_before) return {};
-  if (!IsSigned(authority, claim, signature)) {
+  if (authority != nullptr && !IsSigned(*authority, claim, signature)) {
     return Error{ErrorCode::kInvalid, "is not a revocation that this run's authority signed"};
   }
   if (known == entries_.end() && entries_.size() >= kMaxHolders) {

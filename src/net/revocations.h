@@ -26,6 +26,8 @@ class Revocations {
   // Takes every good line, and fails if there was another. `only_hubs` skips the lines that a
   // dialer has no use for, unchecked.
   Status Merge(std::string_view text, evp_pkey_st& authority, bool only_hubs);
+  // Takes a line whose signature has been checked elsewhere, as the ledger's have.
+  void Trust(std::string_view line);
 
   // The holder's credentials that were issued before this are void.
   [[nodiscard]] WallTime VoidBefore(const Identity& holder) const;
@@ -45,7 +47,7 @@ class Revocations {
     std::string line;
   };
 
-  Status Take(std::string_view line, evp_pkey_st& authority);
+  Status Take(std::string_view line, evp_pkey_st* authority);
 
   std::map<std::string, Entry> entries_;
   std::uint64_t changes_ = 0;

@@ -126,12 +126,12 @@ Result<Credential> ReadCredential(const std::filesystem::path& file) {
   return credential;
 }
 
-// A site may move between its region's shared credential and one in its own name.
-bool Renews(const Credential& next, const Credential& last, const std::string& site_name) {
-  const std::string& name = next.identity.name;
-  return (site_name.empty() || name.empty() || name == site_name) &&
-         EVP_PKEY_eq(next.authority.get(), last.authority.get()) == 1 &&
-         next.identity.role == last.identity.role && next.identity.region == last.identity.region;
+bool Renews(const Credential& next, const Credential& last) {
+  const Identity& holder = last.identity;
+  // A hub's disk is of its start.
+  return EVP_PKEY_eq(next.authority.get(), last.authority.get()) == 1 &&
+         next.identity.Holder() == holder.Holder() &&
+         (holder.role != Role::kHub || OfOneStart(next.identity, holder));
 }
 
 }  // namespace
@@ -143,7 +143,6 @@ struct TlsContext::State {
   std::recursive_mutex changing;
   Stamp credential_stamp{};
   Stamp revocations_stamp{};
-  std::string site_name;
   Save save;
   std::optional<std::uint64_t> saved_revision = 0;
 
@@ -226,9 +225,9 @@ Status TlsContext::RefreshCredential() const {
   if (stamp == state_->credential_stamp) return {};
   auto next = ReadCredential(state_->file);
   HW_TRY(next);
-  if (!Renews(*next, state_->credential, state_->site_name)) {
+  if (!Renews(*next, state_->credential)) {
     return InFile(state_->file,
-                  {ErrorCode::kRefused, fmt::format("it is not for {} in this run",
+                  {ErrorCode::kRefused, fmt::format("it is not for {} in this start of the run",
                                                     state_->credential.identity.Holder())});
   }
   if (const Status usable = Judge(next->identity);
@@ -241,11 +240,6 @@ Status TlsContext::RefreshCredential() const {
   state_->credential = *std::move(next);
   ++state_->other_changes;
   return {};
-}
-
-void TlsContext::GoBy(std::string site_name) const {
-  const std::scoped_lock changing(state_->changing);
-  state_->site_name = std::move(site_name);
 }
 
 Status TlsContext::RefreshRevocations() const {
@@ -384,6 +378,14 @@ Status TlsContext::JudgeMember(const Identity& peer) const {
 
 Status TlsContext::Judge(const Identity& peer) const {
   constexpr std::string_view kFix = "replace its file with a new one from `headwater issue`";
+  if (peer.shared()) {
+    return Error{ErrorCode::kRefused,
+                 fmt::format("a credential for any site of a region is no longer valid: give this "
+                             "site its own, from `headwater issue DIR --region {} --site NAME`",
+                             peer.region)};
+  }
+  if (!OfOneStart(identity(), peer))
+    return Error{ErrorCode::kUnavailable, std::string(kOtherStart)};
   if (peer.role == Role::kSite) HW_TRY(JudgeMember(peer));
   if (IsRevoked(peer)) {
     constexpr std::string_view kElsewhere =
@@ -403,7 +405,8 @@ Status TlsContext::JudgeConnected(const Identity& peer) const {
   // One that still runs dials again well within this.
   constexpr Duration kRemembered = std::chrono::seconds(30);
   Status status = Judge(peer);
-  if (status.ok() || status.error().code != ErrorCode::kUnavailable) return status;
+  if (status.ok() || status.error().code != ErrorCode::kUnavailable || !peer.expired())
+    return status;
   const std::scoped_lock lock(state_->mutex);
   state_->expired_peer = peer;
   state_->expired_peer_until = Clock::now() + kRemembered;

@@ -43,9 +43,9 @@ class TlsContext {
 
   // A copy whose dials fail unless the hub of that region answers. Regions may share an address.
   [[nodiscard]] TlsContext Expecting(std::string region) const;
-  // A copy that is of one of the runs which share this authority, by ClusterConfig::branch. It
-  // tells its callers so, and its dials fail if a hub of another answers. Hubs' own links compare
-  // their whole cluster files instead.
+  // A copy that is of one of the runs which may share an unnamed start, by ClusterConfig::branch.
+  // It tells its callers so, and its dials fail if a hub of another answers. Hubs' own links
+  // compare their whole cluster files instead.
   [[nodiscard]] TlsContext InBranch(std::string branch) const;
   [[nodiscard]] const std::optional<std::string>& branch() const { return branch_; }
   // Empty if any hub will do.
@@ -54,8 +54,6 @@ class TlsContext {
   // Reads the credential and the list beside it again, if they have changed. A file that is wrong
   // changes nothing. Each Dial does this by itself.
   Status Refresh() const;
-  // From now on, a credential in another site's name is such a file.
-  void GoBy(std::string site_name) const;
 
   // What Refresh last found wrong with that list.
   Status CheckListBeside() const;
@@ -91,8 +89,8 @@ class TlsContext {
   // Grows with the revocations, removals and renewals, and costs no lock.
   [[nodiscard]] std::uint64_t revision() const;
 
-  // kRefused if the credential is revoked. kUnavailable if it has expired, since a renewed file
-  // cures that.
+  // kRefused if the credential is revoked or shared. kUnavailable if it has expired or is of
+  // another start, since a new file or another machine's answer cures that.
   Status Judge(const Identity& peer) const;
   // The same for the other end of a connection, which health() then knows of.
   Status JudgeConnected(const Identity& peer) const;

@@ -58,11 +58,11 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   [[nodiscard]] std::string_view protocol() const;
   void set_records_per_key(std::uint64_t records) { records_per_key_ = records; }
   [[nodiscard]] const Identity& peer() const override { return *peer_; }
+  [[nodiscard]] const Identity& credential() const override { return *peer_credential_; }
   [[nodiscard]] const std::string& machine() const override { return machine_; }
   [[nodiscard]] Status JudgeMember() const override { return tls_.JudgeMember(*peer_); }
   [[nodiscard]] Status KnowsWhoIsRevoked() const override { return tls_.AdmitsSites(); }
   [[nodiscard]] std::string revocations() const override { return tls_.revocations(); }
-  Status GoesBy(const std::string& name) override;
   [[nodiscard]] asio::any_io_executor executor() override { return socket_.get_executor(); }
   [[nodiscard]] asio::ip::tcp::socket& socket() override { return socket_; }
 
@@ -122,7 +122,6 @@ class TlsChannel final : public Channel, public std::enable_shared_from_this<Tls
   std::shared_ptr<const Identity> peer_;             // As of the handshake.
   std::shared_ptr<const Identity> peer_credential_;  // The newest that it has proved.
   Identity own_credential_;                          // Likewise.
-  std::string peer_name_;                            // As given to GoesBy.
   std::optional<std::uint64_t> proved_revision_;
   std::optional<std::uint64_t> told_revision_;
   std::size_t told_hash_ = 0;  // Of the revoked hubs that the peer was last sent.

@@ -7,7 +7,6 @@
 #include "base/check.h"
 #include "base/printable.h"
 #include "base/try.h"
-#include "config/config.h"
 #include "net/descriptors.h"
 #include "net/tls_channel.h"
 
@@ -191,11 +190,10 @@ Status TlsChannel::Admit(const SiteQuotas& quotas) {
     return Error{ErrorCode::kUnavailable, NoteDescriptorShortage()};
   }
   header_quota_ = quotas.header_bytes;
-  place_ = quotas.connections->Take(
-      peer_->Holder(), 1, peer_->name.empty() ? kMaxSiteConnections : kMaxConnectionsOfNamedSite);
+  place_ = quotas.connections->Take(peer_->Holder(), 1, kMaxConnectionsOfNamedSite);
   if (place_) return {};
   return Error{ErrorCode::kUnavailable,
-               fmt::format("too many connections for {}: a hub takes {} from one named site, and "
+               fmt::format("too many connections for {}: a hub takes {} from one site, and "
                            "{} from all sites",
                            peer_->Holder(), kMaxConnectionsOfNamedSite, kMaxSiteConnections)};
 }
@@ -234,23 +232,8 @@ void TlsChannel::CheckPeer() {
   if (revision == judged_revision_ && WallNow() <= peer_credential_->expires_at) return;
   judged_revision_ = revision;
   // Not kRefused: the peer may come straight back with a renewed credential, or else hears why not.
-  Status status = JudgePeer();
-  if (status.ok()) status = GoesBy(peer_name_);
+  const Status status = JudgePeer();
   if (!status.ok()) Fail({ErrorCode::kUnavailable, status.error().message});
-}
-
-Status TlsChannel::GoesBy(const std::string& name) {
-  if (peer_->role != Role::kSite || !peer_->name.empty() || !IsName(name)) return {};
-  const Identity named{peer_->run, Role::kSite, peer_->region, name};
-  if (tls_.VoidBefore(named) == WallTime()) {
-    peer_name_ = name;
-    return {};
-  }
-  return Error{
-      ErrorCode::kRefused,
-      fmt::format("{} was revoked, and the shared credential doesn't bring it back: give it "
-                  "its own from `headwater issue`",
-                  named.Holder())};
 }
 
 std::string TlsChannel::Challenge(bool of_listener) const {
@@ -273,10 +256,7 @@ std::optional<std::string> TlsChannel::TakeDueProof() {
   const std::uint64_t revision = tls_.revision();
   if (std::exchange(proved_revision_, revision) == revision) return std::nullopt;
   Identity own = tls_.identity();
-  // One in another name needs a connection of its own.
-  if (own.issued_at == own_credential_.issued_at || own.name != own_credential_.name) {
-    return std::nullopt;
-  }
+  if (own.issued_at == own_credential_.issued_at) return std::nullopt;
   own_credential_ = std::move(own);
   auto proof = tls_.Prove(Challenge(SSL_is_server(ssl_.get()) != 0));
   return proof.ok() ? std::optional(*std::move(proof)) : std::nullopt;

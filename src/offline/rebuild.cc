@@ -183,8 +183,8 @@ class Rebuilder {
   Rebuilt result_;
 };
 
-// Runs of one name differ in their authority. Starts of one run have none to tell them by, since
-// each machine counts its own formats, but of two ledgers of a start, one begins with the other.
+// Starts differ in their origin. Those of earlier releases may not, but of two ledgers of one
+// start, one begins with the other.
 bool AreOfOneRun(const StoppedDisk& left, const StoppedDisk& right) {
   const Digest& ours = left.owner.origin.authority;
   const Digest& theirs = right.owner.origin.authority;

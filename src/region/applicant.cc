@@ -53,8 +53,10 @@ Status CheckCredential(const Identity& credential, const std::string& region,
     return Refuse(R"(this credential is for region "{}", and this is the hub of "{}")",
                   credential.region, region);
   }
-  if (!credential.name.empty() && credential.name != name) {
-    return Refuse(R"(this credential is for site "{}", not "{}")", credential.name, name);
+  if (credential.name != name) {
+    return Refuse(R"(this credential is for site "{}", not "{}": leave the name out, or get its )"
+                  "own with `headwater issue`",
+                  credential.name, name);
   }
   return {};
 }
@@ -77,6 +79,7 @@ Result<Applicant> ReadHello(const proto::Hello& hello, const Identity& credentia
                       .unanswered = hello.unanswered(),
                       .incarnation = hello.incarnation(),
                       .launch = hello.launch()};
+  applicant.credential = credential;
   for (const TensorSpec& tensor : applicant.layout->tensors())
     applicant.types.push_back(tensor.dtype);
   applicant.fp32_tensors = CountFp32(applicant.layout->tensors());

@@ -45,6 +45,7 @@ struct Applicant {
   std::uint64_t unlike_stripes = 0;
   double upload_s = 0;
   std::uint64_t launch = 0;
+  Identity credential;
 };
 
 // Whether it has 1 to kMaxSiteNameBytes bytes and no control characters.

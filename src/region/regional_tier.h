@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -26,6 +27,7 @@ namespace headwater {
 namespace data {
 class Positions;
 }
+class Revocations;
 
 // The work in a delta that has been closed. Receipts have named it by `sequence`.
 struct ClosedDelta {
@@ -107,8 +109,15 @@ struct RunView {
   std::shared_ptr<const std::vector<proto::DataRecall>> recalls;  // As in proto::Agenda.
   std::shared_ptr<const Quarantines> quarantines;
   std::shared_ptr<const ForeignWork> foreign_work;  // In the version that was adopted last.
+  std::shared_ptr<const Revocations> revocations;   // All that the hub knows of. May be null.
 
   bool operator==(const RunView&) const = default;
+};
+
+// The unjudged deltas, by sequence, with work that came with a credential in RunView::revocations.
+struct RevokedWork {
+  std::set<std::uint64_t> suspected;
+  std::set<std::uint64_t> certain;  // Those of them whose site has shown no renewed one in time.
 };
 
 // What the global tier may know of a region, all as of one moment.
@@ -138,6 +147,7 @@ struct RegionView {
   std::vector<TensorSpec> offered_constants;        // See RunView::constants.
   std::shared_ptr<const proto::DataDemand> demand;  // Null if it has no part in any data set.
   std::shared_ptr<const proto::QuarantineList> quarantines;  // As Ward::wishes.
+  RevokedWork revoked;
 };
 
 // At the head. Calls come from the hub's control thread, and none waits for a pass over a vector.

@@ -264,6 +264,10 @@ class SocketSiteService final : public SiteService, RegionDriver, SiteConnection
     Hear(message, std::bind_front(&Region::OnMessage, &region_, id));
   }
 
+  void OnRenewed(ConnectionId id, const Identity& credential) override {
+    Hear(credential, std::bind_front(&Region::OnRenewed, &region_, id));
+  }
+
   void OnClosed(ConnectionId id, const std::string& reason) override {
     Hear(reason, [this, id](const std::string& heard, Instant) {
       region_.OnClosed(id, heard);

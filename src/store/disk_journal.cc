@@ -56,6 +56,12 @@ Result<JournalContents> DiskJournal::Resume(JournalScan scan) {
       TrustOf(scan.head, counter ? std::optional(counter->value) : std::nullopt);
   head_ = scan.head;
   if (trust != DiskTrust::kNone) acceptor_ = scan.acceptor;
+  // A worker's journal only names its owner. It keeps its format, since its head may refuse an
+  // upgrade, and the earlier release must then find all of the hub's disks as it left them.
+  if (owner_.stripe != 0 && scan.ledger.earlier_format && scan.damage.empty() &&
+      scan.ledger.owner == owner_) {
+    return ContentsOf(std::move(scan), trust);
+  }
 
   // A stamp that doesn't match goes, or a later swap of disks could make it match.
   const std::uint64_t had = counter ? ValueOf<std::uint64_t>(counter->detail).value_or(0) : 0;

@@ -100,12 +100,10 @@ Status CheckPlace(const Path& folder, const DiskOwner& found, const DiskOwner& w
   } else if (found.origin.authority != wanted.origin.authority &&
              found.origin.authority != Digest() && wanted.origin.authority != Digest()) {
     cause = fmt::format(
-        "{} {:?}: that run had other credentials, or "
-        "another id or backup in its cluster file. If this hub was given the wrong file, put the "
-        "right one back. Otherwise move that folder away, or give this hub another with --data",
+        "{} {:?}, or from an earlier start of this one. If this hub was given the wrong credential "
+        "or cluster file, put the right one back. Otherwise move that folder away, or give this "
+        "hub another with --data",
         kOfASiblingRun, found.run);
-  } else if (found.origin.restarts < wanted.origin.restarts) {
-    cause = kOfAnEarlierStart;
   } else if (found.stripes != wanted.stripes) {
     cause = fmt::format(
         "is from a run with stripes = {}, and the cluster file now has {}, so put the file back, "

@@ -10,17 +10,12 @@
 
 namespace headwater {
 
-inline constexpr std::string_view kOfAnEarlierStart =
-    "is from before `headwater format --again` started the run over. Move that folder away, or "
-    "give "
-    "this hub another with --data";
-
 inline constexpr std::string_view kOfASiblingRun = "is from another run that was also named";
 
 // Tells apart runs that have one name.
 struct DiskOrigin {
-  Digest authority;            // Of the key that `init` made. Zero until the disk is first served.
-  std::uint64_t restarts = 0;  // How often this machine has been formatted again.
+  Digest authority;  // Of the start. Earlier releases left it zero until the disk was served.
+  std::uint64_t restarts = 0;  // Earlier releases counted formats, and payloads are marked with it.
 
   friend bool operator==(const DiskOrigin&, const DiskOrigin&) = default;
 };

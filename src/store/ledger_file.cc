@@ -84,7 +84,7 @@ Result<LedgerScan> ScanLedger(FileSystem& files, const Path& folder, ScanFrom fr
   auto reader = RecordReader::Open(files, folder / kLedgerFile, kLedgerKind);
   HW_TRY(reader);
   reader->ReadAhead(kReadAheadBytes);
-  LedgerScan scan{.exists = reader->exists()};
+  LedgerScan scan{.exists = reader->exists(), .earlier_format = reader->version() < kFormatVersion};
   Records start;
   std::uint64_t last = 0;
   while (std::optional<Record> record = reader->Next()) {

@@ -17,6 +17,7 @@ inline constexpr std::string_view kLedgerFile = "ledger.hw";
 
 struct LedgerScan {
   bool exists = false;
+  bool earlier_format = false;
   std::optional<DiskOwner> owner;
   bool damaged_start = false;          // In the preamble or the owner.
   bool damaged_entries = false;        // Before the last good one.

@@ -12,7 +12,6 @@ namespace {
 
 const FileKind kClaimKind{"HWCLAIMS"};
 constexpr std::uint64_t kClaimTag = 1;
-constexpr std::uint64_t kStartTag = 2;
 
 struct StoredClaim {
   std::uint64_t stripe = 0;
@@ -26,7 +25,6 @@ std::optional<StripeId> StripeOf(const std::optional<Claim>& claim) {
 struct ClaimRecord {
   DiskOwner owner;  // Its stripe is the machine's place in the cluster file.
   std::optional<Claim> claim;
-  std::uint64_t start = 0;
 };
 
 std::string StripeFolderName(StripeId stripe) { return fmt::format("stripe-{}", stripe); }
@@ -52,8 +50,7 @@ Result<std::optional<ClaimRecord>> ReadClaim(FileSystem& files, const Path& data
     HW_TRY(reader->unread());
     return std::optional<ClaimRecord>();
   }
-  ClaimRecord record{.owner = *owner,
-                     .start = ValueOf<std::uint64_t>(records, kStartTag).value_or(0)};
+  ClaimRecord record{.owner = *owner};
   if (const auto stored = ValueOf<StoredClaim>(records, kClaimTag);
       stored && stored->stripe < owner->stripes) {
     record.claim = Claim{static_cast<StripeId>(stored->stripe), stored->incarnation};
@@ -109,12 +106,9 @@ Result<std::vector<FoundStore>> InspectMachine(const Path& data_dir, FileSystem&
     std::optional<Claim> claim = *record ? (*record)->claim : std::nullopt;
     if (!has_claim) claim = Claim{disk->owner.stripe};
     const bool held = claim && claim->stripe == disk->owner.stripe;
-    const std::uint64_t start =
-        std::max(disk->owner.origin.restarts + 1, *record ? (*record)->start : 0);
     stores.push_back({.folder = folder,
                       .incarnation = held ? std::optional(claim->incarnation) : std::nullopt,
-                      .disk = *std::move(disk),
-                      .restarts = start - 1});
+                      .disk = *std::move(disk)});
   }
   if (damage->empty()) return stores;
   if (stores.empty()) return Error{ErrorCode::kCorrupt, *damage};
@@ -180,13 +174,12 @@ Result<MachineDisk> MachineDisk::Open(const ClusterConfig& config, RegionId regi
   HW_TRY(home);
   if (*record) HW_TRY(CheckPlace(disk.data_dir_, (*record)->owner, disk.owner_));
   if (*home) HW_TRY(CheckPlace(disk.data_dir_, **home, disk.owner_));
+  // Its copies' payloads are marked with it.
+  if (*record || *home)
+    disk.owner_.origin.restarts = (*record ? (*record)->owner : **home).origin.restarts;
 
   disk.nameless_ = !*record && machine >= config.stripes;
-  if (*record) disk.start_ = (*record)->start;
-  if (machine < config.stripes) {
-    disk.claim_ = Claim{.stripe = machine.value()};
-    disk.start_ = origin.restarts + 1;
-  }
+  if (machine < config.stripes) disk.claim_ = Claim{.stripe = machine.value()};
   if (config.regions[region].machines.size() > config.stripes) {
     if (*record) disk.claim_ = (*record)->claim;
   } else if (*record && StripeOf((*record)->claim) != StripeId(machine.value())) {
@@ -198,20 +191,18 @@ Result<MachineDisk> MachineDisk::Open(const ClusterConfig& config, RegionId regi
   return disk;
 }
 
-Status MachineDisk::Record(const std::optional<Claim>& claim, std::uint64_t start) {
+Status MachineDisk::Record(const std::optional<Claim>& claim) {
   if (StripeOf(claim) != StripeOf(claim_)) {
     HW_TRY(files_->Remove(runtime_dir_ / kCounterFile));
     HW_TRY(files_->Remove(runtime_dir_ / kWitnessFile));
   }
   Bytes out = FileStart(kClaimKind, owner_);
   const StoredClaim stored{StripeOf(claim).value_or(0), claim.value_or(Claim()).incarnation};
-  AppendRecord(kClaimKind, kStartTag, ViewOf(start), out);
   AppendRecord(kClaimKind, kClaimTag, claim ? ViewOf(stored) : ByteView(), out);
   HW_TRY(MakeFolders(*files_, data_dir_));
   HW_TRY(ReplaceFile(*files_, data_dir_ / kClaimFile, out));
   NoteExpected(*files_, data_dir_ / kClaimFile);
   claim_ = claim;
-  start_ = start;
   nameless_ = false;
   return {};
 }

@@ -20,8 +20,6 @@ struct FoundStore {
   std::optional<std::uint64_t> incarnation;  // Empty if the machine no longer holds that stripe.
   StoppedDisk disk;
   bool damaged_claim = false;  // Its machine's. Which stripe that holds may then be unknown.
-  // How often the run had been started over. A spare is never formatted, so only its claim knows.
-  std::uint64_t restarts = 0;
 };
 
 // Writes nothing. Gives none for a spare that never held a stripe.
@@ -63,15 +61,12 @@ class MachineDisk {
 
   // With no record, a machine has its home stripe and incarnation 0.
   [[nodiscard]] const std::optional<Claim>& claim() const { return claim_; }
-  // Which start of the run this disk is from, as `format --again` counts them, from 1. A spare is
-  // never formatted, so it has what it heard when it last recorded a claim, or zero.
-  [[nodiscard]] std::uint64_t start() const { return start_; }
   // Whether it is a spare's, and has no record. Nothing then says which run its copies are of.
   [[nodiscard]] bool nameless() const { return nameless_; }
   // Requires that no store is open, unless only the incarnation changes. Another machine may hold a
   // stripe between two stints, so the counter never again vouches for a journal from before a
   // change.
-  Status Record(const std::optional<Claim>& claim, std::uint64_t start = 0);
+  Status Record(const std::optional<Claim>& claim);
 
   Result<std::unique_ptr<Store>> OpenStore(StripeId stripe);
 
@@ -92,7 +87,6 @@ class MachineDisk {
   Path data_dir_;
   Path runtime_dir_;
   std::optional<Claim> claim_;
-  std::uint64_t start_ = 0;
   bool nameless_ = false;
 };
 

@@ -89,10 +89,7 @@ Store::Store(FileSystem& files, std::unique_ptr<File> lock, const Path& data_dir
       payloads_(files, data_dir / kPayloadFolder, owner.Mark(), DiskPayloads::Access::kReadWrite) {}
 
 Status Store::Format(const Path& data_dir, const DiskOwner& owner, FileSystem& files) {
-  // The run isn't started over until this succeeds.
-  DiskOwner any_start = owner;
-  any_start.origin.restarts = 0;
-  auto claimed = ClaimFolder(files, data_dir, any_start);
+  auto claimed = ClaimFolder(files, data_dir, owner);
   HW_TRY(claimed);
   const auto payloads = files.List(data_dir / kPayloadFolder);
   HW_TRY(payloads);
@@ -116,13 +113,15 @@ Result<std::unique_ptr<Store>> Store::Open(const Path& data_dir, const Path& run
   auto claimed = ClaimFolder(files, data_dir, owner);
   HW_TRY(claimed);
   // A start converts the disk, so the release that can still use it would refuse it.
-  if (claimed->scan.ledger.needs_old_snapshot && owner.regions == owner.region) {
-    return Error{ErrorCode::kRefused,
-                 fmt::format("{} has lost entry {} of its ledger, and the run has no other hub to "
-                             "mend it. Only the release that wrote this disk can go on without "
-                             "that entry. Export the model with that release, and start a new run "
-                             "with `headwater init --from`",
-                             data_dir.string(), claimed->scan.ledger.size() + 1)};
+  if (claimed->scan.ledger.needs_old_snapshot) {
+    return Error{
+        ErrorCode::kRefused,
+        fmt::format("{} lacks entry {} of its ledger, so this release can't replay it, and "
+                    "has left it as it is. If `headwater verify` passes on the other "
+                    "hubs' disks, move this folder away, and the hub recovers from them. "
+                    "Otherwise run the release that wrote it, which mends it if any hub "
+                    "has that entry, and can make a backup or an export for a new run",
+                    data_dir.string(), claimed->scan.ledger.size() + 1)};
   }
   HW_TRY(MakeFolders(files, runtime_dir));
   std::unique_ptr<Store> store(

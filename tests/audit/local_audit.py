@@ -40,7 +40,7 @@ class LocalRun:
         return subprocess.Popen(list(map(str, words)), process_group=0, env=environment)
 
     def start_region(self, region, *client_arguments):
-        self.start_machines(self.of(region), "--disk", "format")
+        self.start_machines(self.of(region), "--disk", "first")
         self.clients[region] = self.start("clients", (region, -1), *client_arguments)
 
     def home(self, machine):

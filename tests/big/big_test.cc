@@ -72,7 +72,8 @@ TEST_F(Big, AModelIsReadAndExportedInOneCopy) {
       *Layout::Of({{.name = "huge", .shape = {kValues - kPiece}, .dtype = DType::kBFloat16},
                    {.name = "far", .shape = {kPiece}, .dtype = DType::kBFloat16}});
   const TestAuthority authority;
-  std::ofstream(folder_ / "pem") << *IssueCredential(authority.pem(), {"run", Role::kSite, "a"});
+  std::ofstream(folder_ / "pem") << *IssueCredential(authority.pem(),
+                                                     {"run", Role::kSite, "a", "site"});
   asio::io_context io;
   std::shared_ptr<Channel> kept;  // Closing it with unread questions would reset the connection.
   const auto listener =

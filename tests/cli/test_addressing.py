@@ -24,7 +24,7 @@ def test_no_command_takes_another_hub_at_the_same_address_for_the_named_one(tmp_
             assert 'it is the hub of "north"' in done.stdout + done.stderr
             eventually(lambda at=command: hubs.status("west")["drained"] == (at == "drain"))
             assert not hubs.status("north")["drained"]
-        assert "not confirmed by west" in refusal("revoke", inside, "--region=north", "--shared")
+        assert "not confirmed by west" in refusal("revoke", inside, "--reader=lost", "--elsewhere")
 
         hubs.kill("east", "north")
         shutil.rmtree(tmp_path / "north.run")

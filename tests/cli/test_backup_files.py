@@ -5,9 +5,7 @@ import shutil
 import numpy as np
 import pytest
 from backups import BACKUP_5_DIGEST, STORED, Saved, ShapedRun, back_up, digest_of_export
-from command import call, eventually, objects, output, refusal
-from hubs import SharingHubs
-from known_bug import known_bug
+from command import call, objects, output, refusal
 from open_site import OpenSite
 
 DIGEST = "78b9103c96f81b67052477f0e5a975b4"
@@ -51,28 +49,6 @@ def test_a_stored_backup_of_format_5_has_its_quarantine_and_its_revocation_too(t
     assert "lacks the model's configuration" in output(*init(tmp_path / "other", stored))
     # Only the old run's authority, which isn't kept, could put the list in force.
     assert b"gone" in (tmp_path / "run/first-backup/backup.hw").read_bytes()
-
-
-def test_a_backup_of_0_3_0_keeps_out_whoever_was_revoked_since_the_folder_was_copied(tmp_path):
-    folder = tmp_path / "stored"
-    output("init", folder, "--region=north")
-    output("issue", folder, "--region=north", "--site=gone")
-    copy = shutil.copytree(folder, tmp_path / "copy")
-    call("revoke", folder, "--region=north", "--site=gone", "--timeout-s=1")
-    assert "gone" in (folder / "credentials/revoked").read_text()
-    said = output(*init(tmp_path / "told", STORED, "--credentials-from", copy))
-    assert "has no quarantines" in said
-    assert "has no revocations" in said
-
-    options = "--from-backup", STORED, "--credentials-from", copy
-    with SharingHubs(tmp_path / "second", options=options, regions=["north"]) as hubs:
-        hubs.serve_all()
-        eventually(lambda: hubs.status("north").get("digest") == DIGEST)
-        gone = "--credentials", folder / "credentials/sites/north/gone.pem"
-        done = call("export", hubs.folder, tmp_path / "model", *gone, "--timeout-s=60")
-    assert done.returncode == 0 or "was revoked" in done.stderr, done.stderr
-    with known_bug("neither the backup nor the copy knows of the revocation"):
-        assert done.returncode == 1
 
 
 def flip(at):
@@ -132,6 +108,5 @@ def test_a_start_that_cannot_work_is_refused(tmp_path):
     (other / "credentials/authority.pem").unlink()
     assert "authority.pem" in refusal(*init(run, STORED, "--credentials-from", other))
     assert not run.exists()
-    output("format", other, "--region=north")
     assert "comes too late" in refusal("init", other, "--from-backup", STORED)
     assert not (other / "first-backup").exists()

@@ -14,7 +14,7 @@ class Run(Hubs):
     """Each region reads a copy of the operator's file, so they can learn of a change in turn."""
 
     def train(self, region):
-        credential = self.folder / f"credentials/site-{region}.pem"
+        credential = self.credential(f"{region}-site", region)
         self.site(f"{region}-site", region, credential, values=200_000)
 
     def add_south(self):
@@ -72,7 +72,7 @@ def test_a_region_joins_as_hubs_learn_of_it_and_leaves_with_its_last_work_applie
         assert run.processes[name].wait(120) == 0
     assert run.processes["south-site"].wait(120) == 1
     run.logs("south-site", 'region "south" was removed')
-    for key in ("hub-south.pem", "site-south.pem"):
+    for key in ("hub-south.pem", "sites/south/south-site.pem"):
         for words in (["export", run.root / "model"], ["ledger"], ["drain"]):
             chosen = ("--credentials", run.folder / "credentials" / key)
             refused = call(words[0], run.folder, *words[1:], *chosen)
@@ -120,7 +120,7 @@ def test_revoke_reaches_a_removed_region_that_still_takes_part(run):
     run.give(*REGIONS)
     eventually(lambda: run.verdicts(SOUTH))
     output("remove-region", run.folder, "--region=south")
-    assert "south: in force" in output("revoke", run.folder, "--region=south", "--shared")
+    assert "south: in force" in output("revoke", run.folder, "--region=south", "--site=south-site")
     assert run.processes["south-site"].wait(120) == 1
     run.kill(*run.machines("south"))
     assert "south: it is removed, and" in output("revoke", run.folder)

@@ -38,7 +38,6 @@ COMMANDS = [
     "release",
     "revoke",
     "credentials",
-    "format",
     "serve",
     "begin",
     "drain",
@@ -95,9 +94,12 @@ def init(folder, *options):
 
 
 def start_site(start, run, port):
+    credential = run / "credentials/sites/north/oslo.pem"
+    if not credential.exists():
+        output("issue", run, "--region=north", "--site=oslo")
     return start(
         "headwater-site",
-        *("--hub", f"127.0.0.1:{port + 1}", "--credentials", run / "credentials/site-north.pem"),
+        *("--hub", f"127.0.0.1:{port + 1}", "--credentials", credential),
         *("--name", "oslo", "--record", run / "site.jsonl"),
         *("--kind", "synthetic", "--values", 20_000, "--step-ms", 20),
     )
@@ -116,12 +118,12 @@ def test_help_has_an_example(command):
 def test_init_keeps_keys_private_and_never_replaces_one(tmp_path):
     init(tmp_path)
     keys = {file: file.read_bytes() for file in (tmp_path / "credentials").iterdir()}
-    assert len(keys) == 8
+    assert len(keys) == 5
     assert {file.stat().st_mode & 0o777 for file in keys} == {0o600}
     assert "exists already" in refusal("init", tmp_path, "--region", "south")
     assert "exists already" in refusal("init", tmp_path, "--budget-mbit-s", 5)
 
-    lost = tmp_path / "credentials" / "site-east.pem"
+    lost = tmp_path / "credentials" / "hub-east.pem"
     lost.unlink()
     output("init", tmp_path)
     assert [file for file, key in keys.items() if file.read_bytes() != key] == [lost]
@@ -156,24 +158,26 @@ def test_issue_and_serve_check_names(tmp_path):
     assert "sites/east/oslo.pem" in output("issue", tmp_path, "--region=east", "--site=oslo")
     assert "--site must be" in refusal("issue", tmp_path, "--region=east", "--site=../oslo")
     assert "its regions are north, east, west" in refusal("serve", tmp_path, "--region=south")
-    shutil.copy(tmp_path / "credentials/site-east.pem", tmp_path / "credentials/hub-east.pem")
-    assert "is for any site" in refusal("serve", tmp_path, "--region=east")
+    shutil.copy(tmp_path / "credentials/sites/east/oslo.pem", tmp_path / "credentials/hub-east.pem")
+    assert 'is for site "oslo"' in refusal("serve", tmp_path, "--region=east")
 
 
-def test_a_second_format_is_deliberate_and_never_destroys_a_run(tmp_path):
+def test_first_disks_are_written_once_and_never_over_others(tmp_path):
     init(tmp_path)
-    output("format", tmp_path, "--region=north")
-    assert "already holds" in refusal("format", tmp_path, "--region=north", "--again")
+    output("begin", tmp_path, "--offline")
     other_disk = f"--data={tmp_path}/data/north"
     assert 'the disk of region "north"' in refusal("serve", tmp_path, "--region=east", other_disk)
+    output("init", tmp_path, "--again")
+    assert "has disks already" in refusal("begin", tmp_path, "--offline")
     shutil.rmtree(tmp_path / "data")
-    assert "formatted before" in refusal("format", tmp_path, "--region=north")
-    output("format", tmp_path, "--region=north", "--again")
+    output("begin", tmp_path, "--offline")
+    shutil.rmtree(tmp_path / "data")
+    assert "init DIR --again" in refusal("begin", tmp_path, "--offline")
 
 
 def test_a_hub_refuses_other_replicas_than_its_disk_knows(tmp_path):
     init(tmp_path)
-    output("format", tmp_path, "--region=north")
+    output("begin", tmp_path, "--offline")
     file = tmp_path / "cluster.toml"
     file.write_text(file.read_text().replace('name = "west"', 'name = "west"\nreplica = false'))
     assert "now has [north, east, west (no replica)]" in refusal(
@@ -200,7 +204,7 @@ def test_up_fails_whole_if_a_port_is_taken(tmp_path):
     assert "no hub answered" in refusal("status", tmp_path)
 
 
-def test_up_never_formats_lost_disks(tmp_path, start):
+def test_up_begins_no_second_run_on_lost_disks(tmp_path, start):
     process, _ = up(start, tmp_path, f"--base-port={reserve_ports(6)[0]}")
     process.terminate()
     process.wait(60)
@@ -258,8 +262,7 @@ def test_a_trained_run_is_read_exported_and_rebuilt_from_a_disk(tmp_path, start)
 
 def test_a_hub_whose_disk_refuses_writes_says_so_and_recovers_or_stops(tmp_path, start):
     port = init(tmp_path)
-    for region in REGIONS:
-        output("format", tmp_path, "--region", region)
+    output("begin", tmp_path, "--offline")
     *_, west = [start("headwater", "serve", tmp_path, "--region", region) for region in REGIONS]
     start_site(start, tmp_path, port)
     obstacle = tmp_path / "data/west/acceptor.hw.new"

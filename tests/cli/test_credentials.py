@@ -182,14 +182,12 @@ def test_revoke_works_after_the_operators_credential_was_revoked_by_a_fast_clock
     eventually(lambda: call("revoke", hubs.folder).returncode == 0)
     output("revoke", hubs.folder, "--operator", "--older")
     for folder in (hubs.folder, second):
-        output("revoke", folder, "--region=north", "--shared")
+        output("revoke", folder, "--reader=lost", "--elsewhere")
 
 
-@pytest.mark.parametrize("own", ["sites/north/oslo.pem", "site-north.pem"])
-def test_a_running_site_takes_no_other_sites_credential_for_its_own(hubs, own):
+def test_a_running_site_takes_no_other_sites_credential_for_its_own(hubs):
     hubs.serve_all()
     file = shutil.copy(hubs.issue("oslo", "north"), hubs.root / "held.pem")
-    shutil.copy(hubs.folder / "credentials" / own, file)
     site = hubs.site("oslo", "north", file)
     hubs.advance("north")
     shutil.copy(hubs.issue("bergen", "north"), file)

@@ -113,29 +113,16 @@ def test_a_hub_whose_stripes_payloads_were_swapped_serves_only_the_right_values(
             assert eventually(lambda r=read: call(*r, "--region=west").stdout) == right
 
 
-def test_a_disk_and_a_site_from_before_format_again_are_refused(hubs):
+def test_a_disk_and_a_site_from_before_the_run_was_started_over_are_refused(hubs):
     kill(hubs, *REGIONS)
     old = shutil.move(disk(hubs, "west"), hubs.root / "old")
-    for region in REGIONS:
-        shutil.rmtree(disk(hubs, region), ignore_errors=True)
-        output("format", hubs.root / region, "--region", region, "--again")
-    assert "format --again" in refusal(
-        "serve", hubs.root / "west", "--region", "west", "--data", old
-    )
+    hubs.start_over()
+    assert "earlier start" in refusal("serve", hubs.root / "west", "--region=west", "--data", old)
     hubs.serve_all()
-    assert hubs.processes["site"].wait(120) != 0
-    assert "from another run" in hubs.log("site")
+    eventually(lambda: any("different starts" in e["line"] for e in hubs.events("site", "log")))
     hubs.site("new", "north")
     hubs.advance("north")
-
-    # With its marks gone too, only the other hubs can tell.
-    hubs.stop("west")
-    shutil.rmtree(hubs.root / "west" / "formatted")
-    shutil.rmtree(disk(hubs, "west"))
-    shutil.move(old, disk(hubs, "west"))
-    assert hubs.serve("west").wait(120) != 0
-    assert "another history" in hubs.log("west")
-    hubs.advance("north")
+    assert [each["site"] for each in objects("members", hubs.folder) if each.get("site")] == ["new"]
 
 
 def test_a_copy_of_a_hub_stops_and_the_hub_goes_on(hubs):
@@ -155,7 +142,7 @@ def test_version_0_is_the_given_file_or_nothing(hubs, tmp_path):
     output("export", hubs.folder, given)
     run = tmp_path / "next"
     output("init", run, "--region=only", "--base-port", reserve_ports(2)[0], "--from", given)
-    output("format", run, "--region", "only")
+    output("begin", run, "--offline")
     for file in (given, run / "first-weights.safetensors"):
         flip(file, file.stat().st_size - 4)
     assert "damaged" in refusal("init", tmp_path / "other", "--region=only", "--from", given)

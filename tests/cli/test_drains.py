@@ -67,8 +67,7 @@ def test_a_drain_does_not_outlast_starting_over(tmp_path):
         hubs.begin("north")
         output("drain", hubs.folder)
         hubs.kill(*hubs.processes)
-        shutil.rmtree(hubs.home("north") / "data")
-        output("format", hubs.home("north"), "--region=north", "--again")
+        hubs.start_over()
         hubs.serve_all()
         eventually(lambda: hubs.status("north").get("voting"))
         assert not hubs.status("north")["drained"]

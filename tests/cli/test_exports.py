@@ -128,7 +128,7 @@ def test_a_second_from_replaces_nothing(tmp_path):
 def test_first_weights_that_the_cluster_file_does_not_name_start_no_run(tmp_path):
     output("init", tmp_path / "early", "--region=north")
     described(tmp_path / "early" / FIRST, 7)
-    assert FIRST in refusal("format", tmp_path / "early", "--region=north")
+    assert FIRST in refusal("begin", tmp_path / "early", "--offline")
 
     with Hubs(tmp_path, regions=["north"]) as hubs:
         described(hubs.home("north") / FIRST, 7)
@@ -154,11 +154,11 @@ def test_a_hub_that_warns_of_unused_first_weights_does_not_crash(tmp_path):
         assert set(pool.map(lambda _: call(*words).returncode, range(1000))) == {1}
 
 
-@pytest.mark.parametrize("again", [False, True], ids=["other-init", "format-again"])
+@pytest.mark.parametrize("again", [False, True], ids=["other-init", "init-again"])
 def test_verify_refuses_a_disk_of_an_earlier_run_of_that_name(tmp_path, again):
     def train(hubs):
         hubs.serve_all()
-        hubs.site("oslo", "north", hubs.folder / "credentials/site-north.pem")
+        hubs.site("oslo", "north")
         hubs.advance("north")
         hubs.kill(*hubs.processes)
         return hubs.home("north") / "data/north"
@@ -170,7 +170,7 @@ def test_verify_refuses_a_disk_of_an_earlier_run_of_that_name(tmp_path, again):
     with new_run("earlier") as earlier:
         old = train(earlier).rename(tmp_path / "old")
     if again:
-        output("format", earlier.home("north"), "--region=north", "--again")
+        earlier.start_over()
     with earlier if again else new_run("later") as later:
         disk = train(later)
     out = tmp_path / "out"

@@ -26,10 +26,8 @@ def test_every_example_works(start, tmp_path, monkeypatch):
 
     port, run = reserve_ports(8)[0], tmp_path / "my-run"
     output(*example("init"), "--base-port", port)
-    for command in ("plan", "budget", "cap", "uncap", "issue", "credentials", "format"):
+    for command in ("plan", "budget", "cap", "uncap", "issue", "credentials"):
         output(*example(command))
-    for region in ("east", "west"):
-        output("format", run, "--region", region)
 
     cluster, _ = up(start, *example("up")[1:])
     site = start_site(start, run, port)

@@ -114,7 +114,7 @@ def test_sites_leave_a_hub_the_descriptors_for_its_disk_its_peers_and_its_operat
     hubs.call_roll()
     hubs.site("oslo", "north")
     hubs.advance("north")
-    key = hubs.folder / "credentials/site-north.pem"
+    key = hubs.credential("crowd", "north")
     with contextlib.ExitStack() as crowd:
         verdicts = [greet_as(crowd, hubs.site_port("north"), key).recv(4096) for _ in range(100)]
         assert b"no descriptor left" in verdicts[-1]

@@ -1,15 +1,14 @@
 """Runs that have one name, one authority and one backup still take nothing of each other."""
 
 import random
+import re
 import shutil
-import signal
 import tomllib
 
 import pytest
-from backups import back_up, digest_of_export
+from backups import STORED, back_up, digest_of_export
 from command import call, eventually, objects, output, refusal
 from hubs import Hubs, SharingHubs
-from known_bug import known_bug
 
 SETTINGS = "beat = 0.2"
 
@@ -62,96 +61,63 @@ def test_a_second_run_from_one_backup_refuses_every_disk_of_the_first(trunk, tmp
         assert files_in(forgotten) == before
 
 
+def was_told(hubs, site, text):
+    return any(text in event["line"] for event in hubs.events(site, "log"))
+
+
 def test_no_disk_is_served_once_the_run_has_been_started_over(tmp_path):
     with Hubs(tmp_path, SETTINGS, regions=["north", "east"], non_voters=["east"]) as hubs:
         hubs.begin("east")
         output("init", hubs.folder, "--again")
         hubs.give(*hubs.regions)
-        hubs.logs("east", "id can't change")
+        hubs.logs("east", "in this start of the run")
         hubs.kill(*hubs.processes)
-        # It hears nobody, and nobody has formatted it.
         assert eventually(hubs.serve("east").poll) == 1
-        assert "is from another run" in hubs.log("east")
+        assert "from an earlier start" in hubs.log("east")
 
         for region in hubs.regions:
             shutil.rmtree(hubs.home(region) / "data")
-        output("format", hubs.home("north"), "--region=north", "--again")
-        hubs.begin("east")
+        hubs.serve_all()
+        output("begin", hubs.folder, "--timeout-s=100")
+        hubs.site("oslo", "east", hubs.credential("oslo", "east"))
+        hubs.advance("east")
 
 
-@pytest.mark.parametrize("restored", ["disk", "volume", "volume and site", "machine"])
-def test_a_cut_off_hub_refuses_a_disk_of_an_earlier_start_with_the_same_file(tmp_path, restored):
+def test_a_cut_off_machine_whose_files_are_all_of_an_earlier_start_serves_nobody(tmp_path):
     with Hubs(tmp_path, SETTINGS, regions=["north", "east"], non_voters=["east"]) as hubs:
-        mark = hubs.home("east") / "formatted" / "east@history"
-        mark.parent.mkdir(exist_ok=True)  # As the package does.
-        hubs.begin("east")
-        first = eventually(lambda: mark.exists() and mark.read_text())
-        if restored == "volume and site":
-            hubs.site("old", "east")
-            eventually(lambda: hubs.events("old", "model"))
-            hubs.processes["old"].send_signal(signal.SIGSTOP)
-            hubs.advance("east")
-        running = "north", "east", "oslo"
-        hubs.kill(*running)
-        disk = hubs.home("east") / "data"
-        old = disk.rename(tmp_path / "old")
-        shutil.rmtree(hubs.home("north") / "data")
-        output("format", hubs.home("north"), "--region=north", "--again")
-        hubs.begin("east")
-        eventually(lambda: mark.read_text() != first)
-        hubs.kill(*running)
-        for folder in (disk, tmp_path / "east.run"):
-            shutil.rmtree(folder)
-        old.rename(disk)
-        if restored == "machine":
-            mark.write_text(first)
-        if restored.startswith("volume"):  # A pod has nothing else that lasts.
-            shutil.rmtree(mark.parent)
-        if restored == "volume and site":
-            hubs.processes["old"].send_signal(signal.SIGCONT)
-        hub = hubs.serve("east")
-        hubs.site("late", "east")
-        if restored == "volume":
-            said = "nothing but its disk"
-            eventually(
-                lambda: (
-                    said in hubs.status("east").get("waiting_for", "")
-                    or hubs.events("late", "model")
-                )
-            )
-            assert not hubs.events("late", "model")
-            return
-        if restored == "disk":
-            words = tmp_path / "model.safetensors", "--region=east", "--allow-old", "--timeout-s=6"
-            eventually(lambda: "another history" in hubs.status("east").get("waiting_for", ""))
-            assert "another history" in refusal("export", hubs.folder, *words)
-            assert not hubs.events("late", "model")
-            return
-        eventually(lambda: hub.poll() is not None or hubs.events("late", "model"))
-        with known_bug("nothing that it has or hears is of the new start"):
-            assert not hubs.events("late", "model")
-
-
-def test_a_machine_that_was_never_formatted_admits_a_site_after_a_reboot_in_a_cut(tmp_path):
-    with Hubs(tmp_path, SETTINGS, regions=["north", "east"], non_voters=["east"]) as hubs:
-        shutil.rmtree(hubs.home("east") / "formatted")
         hubs.begin("east")
         hubs.kill(*hubs.processes)
-        shutil.rmtree(tmp_path / "east.run")
+        snapshot = shutil.copytree(hubs.home("east"), tmp_path / "snapshot")
+        hubs.start_over()
+        shutil.rmtree(hubs.home("east"))
+        snapshot.rename(hubs.home("east"))
         hubs.serve("east")
         hubs.site("late", "east")
         eventually(
-            lambda: (
-                "nothing but its disk" in hubs.status("east").get("waiting_for", "")
-                or hubs.events("late", "model")
-            )
+            lambda: was_told(hubs, "late", "different starts") or hubs.events("late", "model")
         )
-        with known_bug("only the package and `format` make the folder for its note"):
-            assert hubs.events("late", "model")
+        assert not hubs.events("late", "model")
+        words = tmp_path / "model", "--region=east", "--allow-old", "--timeout-s=2"
+        assert "different starts" in refusal("export", hubs.folder, *words)
+
+
+def test_a_machine_with_only_its_disk_admits_a_site_after_a_reboot_in_a_cut(tmp_path):
+    with Hubs(tmp_path, SETTINGS, regions=["north", "east"], non_voters=["east"]) as hubs:
+        hubs.begin("east")
+        hubs.kill(*hubs.processes)
+        shutil.rmtree(tmp_path / "east.run")
+        assert {file.name for file in hubs.home("east").iterdir()} == {
+            "cluster.toml",
+            "credentials",
+            "data",
+        }
+        hubs.serve("east")
+        hubs.site("late", "east")
+        eventually(lambda: hubs.events("late", "model"))
 
 
 @pytest.mark.parametrize("late", ["east", "north@1"])
-def test_a_machine_with_the_file_of_another_start_takes_no_part(tmp_path, late):
+def test_a_machine_of_another_start_takes_no_part(tmp_path, late):
     with Hubs(tmp_path, SETTINGS, spares=1, regions=["north", "east"], non_voters=["east"]) as hubs:
         hubs.begin("north")
         hubs.kill("east")
@@ -160,7 +126,31 @@ def test_a_machine_with_the_file_of_another_start_takes_no_part(tmp_path, late):
         region, _, number = late.partition("@")
         hubs.give(region)
         hubs.serve(region, int(number or 0))
-        hubs.logs("north", "the id of different runs" if number else "its id is not ours")
+        hubs.logs(late, "different starts")
+
+
+def test_only_sites_and_readers_are_carried_into_a_run_from_a_backup(trunk, tmp_path):
+    def ask(run, credential):
+        return call("history", run.folder, "--credentials", credential, "--timeout-s=2")
+
+    output("issue", trunk.folder, "--reader=judge")
+    back_up(trunk.folder, trunk.root / "backups")
+    with SharingHubs(tmp_path / "new", SETTINGS, options=after(trunk), regions=["north"]) as new:
+        new.serve_all()
+        new.site("oslo", "north", trunk.root / "oslo.pem")
+        new.advance("north")
+        assert ask(new, trunk.folder / "credentials/readers/judge.pem").returncode == 0
+        for file in ("operator.pem", "hub-north.pem"):
+            assert "different starts" in ask(new, trunk.folder / "credentials" / file).stderr
+        assert "different starts" in ask(trunk, new.credential("bergen", "north")).stderr
+
+
+def test_no_credential_is_carried_over_a_backup_of_release_0_3(tmp_path):
+    output("init", tmp_path / "old", "--region=north")
+    init = ("init", tmp_path / "new", "--region=north", "--from-backup", STORED)
+    assert "Leave out --credentials-from" in refusal(*init, "--credentials-from", tmp_path / "old")
+    assert not (tmp_path / "new").exists()
+    assert "has no quarantines" in output(*init)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -205,25 +195,26 @@ def test_a_credential_of_the_old_run_works_unless_revoked_or_left_out(trunk, tmp
 
 def test_a_region_that_was_left_out_can_be_revoked_before_it_comes_back(trunk, tmp_path):
     output("add-region", trunk.folder, "--region=west", "--budget-mbit-s=50")
+    kept, gone = trunk.issue("kept", "west"), trunk.issue("gone", "west")
     back_up(trunk.folder, trunk.root / "backups")
     with SharingHubs(tmp_path / "new", SETTINGS, options=after(trunk), regions=["north"]) as new:
         new.begin("north")
         assert "has no region" in refusal("revoke", new.folder, "--region=wets", "--hub")
-        output("revoke", new.folder, "--region=west", "--hub")
+        output("revoke", new.folder, "--region=west", "--site=gone")
         output("add-region", new.folder, "--region=west", "--budget-mbit-s=50")
 
         def ask(file):
-            return call("history", new.folder, "--credentials", trunk.folder / "credentials" / file)
+            return call("history", new.folder, "--credentials", file)
 
-        eventually(lambda: ask("site-west.pem").returncode == 0)
-        assert "was revoked" in ask("hub-west.pem").stderr
+        eventually(lambda: ask(kept).returncode == 0)
+        assert "was revoked" in ask(gone).stderr
 
 
 def test_a_new_region_of_a_branch_has_no_power_in_the_main_run(trunk, tmp_path):
     back_up(trunk.folder, trunk.root / "backups")
     output("init", tmp_path / "branch", "--region=lima", *after(trunk))
     credential = tmp_path / "branch/credentials/hub-lima.pem"
-    assert 'has no region "lima"' in refusal("pin", trunk.folder, 1, "--credentials", credential)
+    assert "different starts" in refusal("pin", trunk.folder, 1, "--credentials", credential)
 
 
 def test_no_command_takes_a_hub_of_a_sibling_run_for_its_own(trunk, tmp_path):
@@ -250,7 +241,7 @@ def test_no_command_takes_a_hub_of_a_sibling_run_for_its_own(trunk, tmp_path):
                 def is_refused(words=(command, folder, *words)):
                     done = call(*words, "--timeout-s=1")
                     assert done.returncode != 0, words
-                    return "now has another run" in done.stdout + done.stderr
+                    return re.search("now has another run|different starts", done.stdout + done.stderr)
 
                 eventually(is_refused)
 
@@ -278,10 +269,10 @@ def test_a_backup_has_the_hubs_cluster_file_though_its_own_folder_is_old(trunk, 
 
 
 def test_a_hub_does_not_start_with_a_damaged_revocation_in_its_cluster_file(trunk, tmp_path):
-    output("revoke", trunk.folder, "--region=north", "--shared")
+    output("revoke", trunk.folder, "--region=north", "--site=oslo")
     back_up(trunk.folder, trunk.root / "backups")
     with SharingHubs(tmp_path / "new", SETTINGS, options=after(trunk), regions=["north"]) as new:
-        new.edit("site north - ", "site south - ")
+        new.edit("site north oslo ", "site south oslo ")
         assert eventually(new.serve("north").poll) == 1
         assert "`revoked`, line 1 is not a revocation" in new.log("north")
 

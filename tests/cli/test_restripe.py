@@ -277,8 +277,7 @@ def test_a_disk_that_has_yet_to_fetch_the_run_is_not_called_a_run_without_versio
 @pytest.mark.parametrize("old_head", [True, False], ids=["with-old-head", "spare-alone"])
 def test_a_spares_disk_of_a_run_that_was_started_over_is_served_once_restriped(tmp_path, old_head):
     with Hubs(tmp_path, "beat = 0.2\ntakeover_s = 2", spares=1) as hubs:
-        shutil.rmtree(hubs.home("north") / "data")
-        output("format", hubs.home("north"), "--region=north", "--again")
+        hubs.start_over()
         hubs.serve_all()
         hubs.serve("north", 1)
         hubs.site("oslo", "east", values=VALUES)

@@ -1,5 +1,6 @@
 """A revocation or a removal holds on every machine for good, and a renewal restarts nothing."""
 
+import re
 import shutil
 import signal
 
@@ -7,7 +8,6 @@ import pytest
 from command import BIN, call, eventually, objects, output, refusal
 from headwater_lab.running.ports import reserve_ports
 from hubs import Hubs
-from known_bug import known_bug
 from test_watching import get
 
 GONE = ("--region=north", "--site=gone")
@@ -35,9 +35,15 @@ def flip(file):
     file.write_bytes(text)
 
 
-def lose_lists(hubs, machine="north"):
-    for copy in (f"data/{machine}/revoked", f"formatted/{machine}@revoked"):
-        (hubs.home("north") / copy).unlink()
+def lose_list(hubs, machine="north"):
+    (hubs.home("north") / "data" / machine / "revoked").unlink()
+
+
+def assert_admits_nobody(hubs, void):
+    """The ledger may have told north of that one, but it may have lost other lines."""
+    asked = ("status", hubs.folder, "--region=north", "--timeout-s=1", "--credentials")
+    assert "is damaged" in call(*asked, hubs.credential("sound", "north")).stdout
+    assert re.search("is damaged|was revoked", call(*asked, void).stdout)
 
 
 def notes(hubs, region):
@@ -74,68 +80,13 @@ def test_a_hub_that_was_down_gets_the_revocations_when_it_returns(tmp_path):
         assert_stays_out(hubs, credential)
 
 
-def test_a_hub_that_is_cut_off_admits_no_holder_who_was_revoked_meanwhile(tmp_path):
-    with Hubs(tmp_path, "beat = 0.2") as hubs:
-        hubs.begin("north")
-        credential = hubs.issue("gone", "north")
-        hubs.kill("east", "west")
-        # All addresses move, so that north and the rest can't find each other.
-        for region in hubs.regions:
-            site_port = hubs.site_port(region)
-            for port, unused in zip((site_port - 1, site_port), reserve_ports(2), strict=True):
-                hubs.edit(f':{port}"', f':{unused}"')
-        hubs.give("east", "west")
-        hubs.serve_all("east", "west")
-        eventually(lambda: "east: in force" in call("revoke", hubs.folder, *GONE).stdout)
-        assert "not confirmed by north" in refusal("revoke", hubs.folder)
-        shutil.copy(hubs.home("north") / "cluster.toml", hubs.folder)
-        with known_bug("the hub can't hear of the revocation"):
-            assert_stays_out(hubs, credential)
-
-
-def test_a_revoked_holder_of_the_shared_credential_stays_out_under_another_name(lone):
-    revoke(lone)
-    site = lone.site("alias", "north", lone.folder / "credentials/site-north.pem")
-    eventually(lambda: site.poll() is not None or lone.events("alias", "model"))
-    with known_bug("nothing tells two holders of one key apart"):
-        assert not lone.events("alias", "model")
-
-
-def test_the_shared_credential_admits_no_revoked_name(lone):
-    shared = lone.folder / "credentials/site-north.pem"
-    gone = lone.site("gone", "north", shared)
-    lone.site("oslo", "north", shared)
-    eventually(lambda: lone.events("gone", "receipt"))
-    output("revoke", lone.folder, *GONE, "--elsewhere")
-    assert eventually(gone.poll) == 1
-    assert 'site "gone" of "north" was revoked' in lone.log("gone")
-    lone.advance("north")
-    receipts = len(lone.events("gone", "receipt"))
-    lone.site("gone", "north")
-    eventually(lambda: len(lone.events("gone", "receipt")) > receipts)
-
-
-def test_revocations_outlast_starting_over(lone):
-    credential = revoke(lone)
-    lone.stop("north")
-    shutil.rmtree(lone.home("north") / "data")
-    output("format", lone.home("north"), "--region=north", "--again")
-    lone.serve_all()
-    assert_stays_out(lone, credential)
-    lone.site("oslo", "north")
-    lone.advance("north")
-
-
-def test_the_next_run_on_a_machine_is_not_bound_by_an_earlier_runs_revocations(lone, tmp_path):
+def test_a_site_stays_out_after_starting_over_if_it_was_revoked(lone):
     revoke(lone)
     lone.stop("north")
-    with Hubs(tmp_path / "next", "beat = 0.2", regions=["north"]) as hubs:
-        shutil.copy(
-            lone.home("north") / "formatted/north@revoked", hubs.home("north") / "formatted"
-        )
-        hubs.serve_all()
-        hubs.site("gone", "north")
-        hubs.advance("north")
+    lone.start_over()
+    assert [each["state"] for each in objects("credentials", lone.folder) if each["name"]] == [
+        "of another start"
+    ]
 
 
 def test_a_damaged_list_is_mended_and_admits_nobody_meanwhile(lone):
@@ -146,65 +97,55 @@ def test_a_damaged_list_is_mended_and_admits_nobody_meanwhile(lone):
     flip(disk / "revoked")
     assert "revoked fails its checksum" in call("verify", disk).stdout
     assert call("verify", disk).returncode == 1
-    lone.serve_all()
-    assert_stays_out(lone, credential)
-    output("revoke", lone.folder)
-    lone.stop("north")
-    output("verify", disk)
-
-    for copy in (disk / "revoked", lone.home("north") / "formatted/north@revoked"):
-        flip(copy)
     for _ in range(2):
         lone.kill("north")
         lone.serve_all()
         eventually(lambda: "list of revocations is damaged" in notes(lone, "north"))
-    assert (
-        "is damaged"
-        in call("status", lone.folder, "--credentials", credential, "--timeout-s=1").stdout
-    )
+    assert_admits_nobody(lone, credential)
     output("revoke", lone.folder)
     assert_stays_out(lone, credential)
     lone.site("oslo", "north")
     lone.advance("north")
+    lone.kill("oslo")
+    lone.stop("north")
+    output("verify", disk)
 
 
-def test_a_hub_that_has_lost_both_lists_admits_nobody_until_it_has_one(lone):
+def test_a_hub_that_has_lost_its_list_admits_nobody_until_it_has_one(lone):
     credential = revoke(lone)
     lone.stop("north")
-    lose_lists(lone)
+    lose_list(lone)
     lone.serve_all()
     eventually(lambda: "revoked is missing" in notes(lone, "north"))
-    asked = call("status", lone.folder, "--credentials", credential, "--timeout-s=1")
-    assert "is damaged" in asked.stdout
+    assert_admits_nobody(lone, credential)
     output("revoke", lone.folder)
     assert_stays_out(lone, credential)
 
 
-def test_a_hub_that_has_lost_both_lists_is_not_mended_by_one_that_missed_a_revocation(tmp_path):
+def test_a_hub_that_has_lost_its_list_is_not_mended_by_one_that_missed_a_revocation(tmp_path):
     with Hubs(tmp_path, "beat = 0.2") as hubs:
         hubs.begin("west")
         hubs.kill("west")
         credential = hubs.issue("gone", "north")
         assert "not confirmed by west" in refusal("revoke", hubs.folder, *GONE)
         hubs.kill("north", "east")
-        lose_lists(hubs)
+        lose_list(hubs)
         hubs.serve_all("north", "west")
         hubs.advance("north", 10)
-        asked = ("--region=north", "--credentials", credential, "--timeout-s=1")
-        assert "is damaged" in call("status", hubs.folder, *asked).stdout
+        assert_admits_nobody(hubs, credential)
         hubs.serve("east")
         assert_stays_out(hubs, credential)
 
 
 @pytest.mark.parametrize("stripes", [1, 2], ids=["head", "worker"])
-def test_commands_pass_over_a_hub_that_has_lost_its_lists(tmp_path, stripes):
+def test_commands_pass_over_a_hub_that_has_lost_its_list(tmp_path, stripes):
     with Hubs(tmp_path, "beat = 0.2", stripes) as hubs:
         hubs.begin("east")
         hubs.issue("gone", "north")
         output("revoke", hubs.folder, *GONE)
         last = hubs.machines("north")[-1]
         hubs.kill(last, *hubs.machines("west"))
-        lose_lists(hubs, last)
+        lose_list(hubs, last)
         hubs.serve("north", stripes - 1)
         hubs.advance("north")
         export = ("export", hubs.folder, tmp_path / "model")
@@ -222,19 +163,20 @@ def test_commands_pass_over_a_hub_that_has_lost_its_lists(tmp_path, stripes):
         output(*export, "--region=north")
 
 
-def test_a_revoked_operator_can_only_look_at_a_hub_that_has_lost_its_lists(lone):
+def test_an_operator_can_only_look_at_a_hub_that_has_lost_its_list(lone):
     lone.site("oslo", "north")
     lone.advance("north")
     void = shutil.copy(lone.folder / "credentials/operator.pem", lone.root)
     output("revoke", lone.folder, "--operator")
     output("issue", lone.folder, "--operator")
     lone.stop("north")
-    lose_lists(lone)
+    lose_list(lone)
     lone.serve_all()
     eventually(lambda: lone.status("north").get("version"))
     for words in (["drain", "--wait-s=0"], ["export", lone.root / "model"]):
-        done = call(words[0], lone.folder, *words[1:], "--credentials", void, "--timeout-s=1")
-        assert (done.returncode, "is damaged" in done.stdout + done.stderr) == (1, True)
+        for more, cause in (([], "is damaged"), (["--credentials", void], "was revoked")):
+            done = call(words[0], lone.folder, *words[1:], *more, "--timeout-s=1")
+            assert (done.returncode, cause in done.stdout + done.stderr) == (1, True)
     assert not lone.status("north")["drained"]
 
 
@@ -248,6 +190,7 @@ def test_a_hub_keeps_its_credential_when_a_revoked_one_is_put_back(lone):
     lone.logs("north", "took a new credential")
     output("revoke", lone.folder, "--region=north", "--hub", "--older")
     file.write_text(older)
+    shutil.copy(lone.folder / "credentials/revoked", file.parent)
     assert [one["state"] for one in objects("credentials", lone.home("north"))] == ["revoked"]
     eventually(lambda: f"it ignores {file}" in notes(lone, "north"))
     lone.advance("north")
@@ -259,7 +202,7 @@ def test_a_folder_that_lacks_a_region_confirms_no_revocation_and_no_drain(lone, 
     lone.give("north", "south")
     lone.serve("south")
     eventually(lambda: lone.status("south").get("leader"))
-    assert "lacks machines of south" in refusal("revoke", second, "--region=north", "--shared")
+    assert "lacks machines of south" in refusal("revoke", second, "--reader=lost", "--elsewhere")
     assert "lacks machines of south" in refusal("drain", second)
     # The run can't come to rest while south works.
     lone.site("lima", "south")
@@ -275,8 +218,7 @@ def test_a_new_machine_admits_nobody_until_another_has_given_it_the_list(tmp_pat
         hubs.begin("east", watched="north")
         credential = revoke(hubs)
         hubs.kill(*hubs.regions)
-        for folder in ("data", "formatted"):
-            shutil.rmtree(hubs.home("north") / folder)
+        shutil.rmtree(hubs.home("north") / "data")
         hubs.serve("north")
         eventually(lambda: hubs.status("north").get("run"))
         asked = ("--region=north", "--credentials", credential, "--timeout-s=5")
@@ -297,7 +239,7 @@ def test_revoke_hands_every_hub_the_lines_that_it_learns_from_another(tmp_path):
         hubs.serve("north")
         eventually(lambda: hubs.status("north").get("run"))
         east.send_signal(signal.SIGSTOP)
-        words = ("revoke", second, "--region=east", "--shared", "--timeout-s=100")
+        words = ("revoke", second, "--reader=lost", "--elsewhere", "--timeout-s=100")
         command = hubs.start("revoke", BIN / "headwater", *words)
         hubs.logs("north", "in force for 1 holders")
         east.send_signal(signal.SIGCONT)
@@ -311,7 +253,6 @@ def test_a_list_of_an_earlier_release_holds(lone):
     credential = revoke(lone)
     lone.stop("north")
     shutil.copy(lone.folder / "credentials/revoked", disk)
-    (lone.home("north") / "formatted/north@revoked").unlink(missing_ok=True)
     output("verify", disk)
     lone.serve_all()
     assert_stays_out(lone, credential)
@@ -440,10 +381,9 @@ def test_a_site_refuses_a_revoked_hub(lone, tmp_path, how):
     def refuses():
         return any("was revoked" in event["line"] for event in lone.events("oslo", "log"))
 
-    stolen = shutil.copytree(
-        lone.home("north"), tmp_path / "stolen", ignore=shutil.ignore_patterns("data", "formatted")
-    )
-    output("format", stolen, "--region=north")
+    lone.kill("north")
+    stolen = shutil.copytree(lone.home("north"), tmp_path / "stolen")
+    lone.serve_all()
     credential = lone.issue("oslo", "north")
     eventually(lambda: call("revoke", lone.folder).returncode == 0)
     if how == "trained there":

@@ -4,7 +4,7 @@ import resource
 import shutil
 import signal
 
-from command import REGIONS, output, refusal
+from command import output, refusal
 from hubs import Hubs, SufferingHub
 
 # No file may grow as large as the acceptor's, and a write that tries gets an error.
@@ -20,7 +20,7 @@ def test_a_hub_that_starts_on_a_full_disk_goes_on_once_it_has_room(tmp_path):
         hubs.advance("north")
 
 
-def test_a_spare_from_before_format_again_is_refused_and_fences_nobody(tmp_path):
+def test_a_spare_from_before_the_run_was_started_over_is_refused_and_fences_nobody(tmp_path):
     with SufferingHub(tmp_path, 1, 1) as hubs:
         hubs.train()
         hubs.signal(0, signal.SIGKILL)
@@ -28,15 +28,13 @@ def test_a_spare_from_before_format_again_is_refused_and_fences_nobody(tmp_path)
         hubs.advances()
         hubs.kill(*hubs.processes)
 
-        for region in REGIONS:
-            shutil.rmtree(hubs.disk(0, region))
-            output("format", hubs.folder, "--region", region, "--again")
+        hubs.start_over()
         hubs.serve_all()
         hubs.call_roll()
         hubs.site("bergen", "north")
         hubs.advances()
         assert hubs.serve("north", 1).wait(120) == 1
-        assert "format --again" in hubs.log(1)
+        assert "earlier start" in hubs.log(1)
         assert "fenced" not in hubs.log(0)
 
         shutil.rmtree(hubs.disk(1))
@@ -45,24 +43,6 @@ def test_a_spare_from_before_format_again_is_refused_and_fences_nobody(tmp_path)
         hubs.signal(0, signal.SIGKILL)
         hubs.logs(1, "holding stripe 0")
         hubs.advances()
-
-
-def test_a_spare_stays_when_a_worker_has_been_formatted_more_often_than_the_head(tmp_path):
-    with SufferingHub(tmp_path, 2, 1) as hubs:
-        shutil.rmtree(hubs.disk(1))
-        output("format", hubs.folder, "--region", "north", "--stripe", 1, "--again")
-        hubs.call_roll()
-        for region in REGIONS[1:]:
-            hubs.serve_all(region)
-        hubs.serve("north", 0)
-        spare = hubs.serve("north", 2)
-        hubs.site("oslo", "east")
-        hubs.logs(2, "holding stripe 1")
-        hubs.advances()
-        hubs.serve("north", 1)
-        hubs.logs(1, "it is a spare")
-        hubs.advances()
-        assert spare.poll() is None
 
 
 def test_the_runtime_folder_may_not_be_in_the_data_folder(tmp_path):

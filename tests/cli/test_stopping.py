@@ -140,8 +140,8 @@ def test_a_site_can_leave_a_drained_run_with_its_work_applied(hubs):
 
 def test_a_site_may_not_drain_and_a_hub_without_a_majority_still_stops(hubs, tmp_path):
     (tmp_path / "site/credentials").mkdir(parents=True)
-    for name in ("cluster.toml", "credentials/site-north.pem"):
-        shutil.copy(hubs.folder / name, tmp_path / "site" / name)
+    shutil.copy(hubs.folder / "cluster.toml", tmp_path / "site")
+    shutil.copy(hubs.credential("onlooker", "north"), tmp_path / "site/credentials")
     assert "use the operator's" in call("drain", tmp_path / "site", "--region=north").stdout
     hubs.advance("north")
 

@@ -3,7 +3,6 @@
 import ctypes
 import shutil
 import struct
-from contextlib import nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -11,7 +10,6 @@ import pytest
 from command import eventually, objects, output
 from headwater_lab.running.rot import flip
 from hubs import SharingHubs
-from known_bug import known_bug
 from local_run import step_until
 from open_site import OpenSite
 
@@ -140,7 +138,7 @@ def test_a_new_region_is_promoted_and_its_vote_carries_the_run(tmp_path, name):
 
 
 @pytest.mark.parametrize("regions", [["north"], ["north", "south"]], ids=["alone", "with-a-peer"])
-def test_an_upgrade_leaves_a_disk_alone_if_no_hub_can_mend_its_old_entry(tmp_path, regions):
+def test_an_upgrade_leaves_a_disk_alone_that_it_cannot_replay(tmp_path, regions):
     with SharingHubs(tmp_path, regions=regions, options=["--run=test"]) as hubs:
         for region in regions:
             install(STORED / "format-4", disk := tmp_path / "data" / region, "test", region)
@@ -151,6 +149,5 @@ def test_an_upgrade_leaves_a_disk_alone_if_no_hub_can_mend_its_old_entry(tmp_pat
         before = {file: file.read_bytes() for file in disk.rglob("*.hw")}
         hub = hubs.serve(region)
         eventually(lambda: hub.poll() is not None or hubs.status(region).get("ledger_size"))
-        with known_bug("a peer may have that entry") if regions[1:] else nullcontext():
-            assert {file: file.read_bytes() for file in disk.rglob("*.hw")} == before
-        assert "Export the model with that release" in hubs.log(region)
+        assert {file: file.read_bytes() for file in disk.rglob("*.hw")} == before
+        assert "run the release that wrote it" in hubs.log(region)

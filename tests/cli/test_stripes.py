@@ -56,9 +56,7 @@ def test_a_hub_comes_back_from_a_killed_a_paused_and_a_wiped_stripe(make, stripe
 
     cluster.signal(stripe, signal.SIGKILL)
     shutil.rmtree(cluster.disk(stripe))
-    assert "formatted before" in refusal(
-        "format", cluster.folder, "--region=north", "--stripe", stripe
-    )
+    assert "has begun already" in refusal("begin", cluster.folder, "--offline")
     cluster.serve("north", stripe)
     cluster.advances()
     assert all(process.poll() is None for process in cluster.processes.values())
@@ -656,7 +654,7 @@ def test_stripes_fill_a_sites_model_from_a_file_that_does_not_describe_it(make, 
     arrays = {name: np.zeros_like(tensor) for name, tensor in tensors.items()}
     options = {
         "buffers": ["counts", "own"],
-        "credentials": cluster.folder / "credentials/site-north.pem",
+        "credentials": cluster.credential("oslo", "north"),
     }
     tensors["own"], arrays["own"] = np.ones(3, np.float32), np.ones(3, np.float32)
     with OpenSite(arrays, f"127.0.0.1:{cluster.port + 1}", **options):

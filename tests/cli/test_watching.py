@@ -164,8 +164,8 @@ def test_status_follows_stripes_and_spares(tmp_path):
         eventually(lambda: cluster.status().get("machine") == 2)
         cluster.advances()
         (tmp_path / "far/credentials").mkdir(parents=True)
-        for name in ("cluster.toml", "credentials/site-west.pem"):
-            shutil.copy(cluster.folder / name, tmp_path / "far" / name)
+        shutil.copy(cluster.folder / "cluster.toml", tmp_path / "far")
+        shutil.copy(cluster.credential("onlooker", "west"), tmp_path / "far/credentials")
         text = eventually(
             lambda: "--stripe 0" in (text := output("status", tmp_path / "far")) and text
         )

@@ -40,7 +40,8 @@ TEST(ExitDeathTest, LeavesOpenSslStanding) {
   static auto* const stops = new std::promise<void>;
   const TestAuthority authority;
   const std::string credential = testing::TempDir() + "exit-" + std::to_string(::getpid());
-  std::ofstream(credential) << *IssueCredential(authority.pem(), {"run", Role::kSite, "north"});
+  std::ofstream(credential) << *IssueCredential(authority.pem(),
+                                                {"run", Role::kSite, "north", "site"});
   static float weight = 0;
   SiteOptions options{
       .hub = {ScriptedHub(authority.Issue(Role::kHub, "north")).address(), credential},

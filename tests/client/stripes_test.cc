@@ -24,7 +24,8 @@ constexpr std::uint32_t kStripes = 5;
 class Stripes : public testing::TestWithParam<std::uint64_t> {
  protected:
   Stripes() {
-    std::ofstream(credential_) << *IssueCredential(authority_.pem(), {"run", Role::kSite, "north"});
+    std::ofstream(credential_) << *IssueCredential(authority_.pem(),
+                                                   {"run", Role::kSite, "north", "site"});
     for (StripeId stripe = 0; stripe < kStripes; ++stripe) {
       hubs_.emplace_back(authority_.Issue(Role::kHub, "north"));
     }

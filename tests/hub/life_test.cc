@@ -138,7 +138,7 @@ TEST(HeadLife, AStopFailsIfItsWorkEndsWithTheShift) {
 
 TEST(LifeCycle, AStopInAHubThatIsNotWholeSaysThatTheDiskIsStillNeeded) {
   LifeCycle life = Gathering(true);
-  std::ignore = life.OnTick({.stint = kWorker, .on_disk = {kWorker.claim}}, kNow);
+  std::ignore = life.OnTick({.stint = kWorker, .on_disk = kWorker.claim}, kNow);
   EXPECT_TRUE(Has<LifeCycle::Log>(life.OnLeave(Lending::kNo, kNow)));
   EXPECT_TRUE(life.over());
 }

@@ -27,7 +27,8 @@ class TestAuthority {
 
   [[nodiscard]] TlsContext Issue(Role role, const std::string& region,
                                  const std::string& name = "") const {
-    return *TlsContext::FromPem(*IssueCredential(pem_, {run_, role, region, name}));
+    const Identity holder{run_, role, region, role == Role::kSite && name.empty() ? "site" : name};
+    return *TlsContext::FromPem(*IssueCredential(pem_, holder));
   }
   [[nodiscard]] const std::string& pem() const { return pem_; }
 

@@ -15,7 +15,7 @@ with tempfile.TemporaryDirectory() as folder:
     hubs = subprocess.Popen(["headwater", "up", run], stdout=subprocess.DEVNULL)
     try:
         weights = np.zeros(4096, np.float32)
-        credentials = run / "credentials/site-a.pem"
+        credentials = run / "credentials/sites/a/site-1.pem"
         with headwater.ArraySite(
             {"w": weights}, "127.0.0.1:27401", credentials=credentials
         ) as site:

@@ -24,16 +24,11 @@ set_up() {
     --region east=127.0.2.1,127.0.2.2 --region west=127.0.3.1,127.0.3.2 > /dev/null
   sed -i 's/^\[hub\]/&\nbeat = 1/' "$run/cluster.toml"
   headwater issue "$run" --region north --site oslo
-  for other in "${others[@]}"; do
-    headwater format "$run" --region "${other% *}" --stripe "${other#* }" > /dev/null
-  done
 
   install -m 644 "$run/cluster.toml" /etc/headwater/
   [ ! -f "$run/first-weights.safetensors" ] || install -m 644 "$run/first-weights.safetensors" /etc/headwater/
   install -m 600 -o headwater "$run/credentials/hub-north.pem" /etc/headwater/credentials/
   echo 'MACHINE="--region north --stripe 0"' >> /etc/default/headwater
-  runuser -u headwater -- headwater format /etc/headwater --region north --stripe 0 \
-    --data /var/lib/headwater/data
   systemctl enable --now headwater
 }
 
@@ -53,6 +48,7 @@ first_boot() {
   systemctl restart systemd-modules-load systemd-sysctl
   set_up
   start_others
+  headwater begin "$run"
   advances
   echo "ok: versions advance"
 
@@ -60,7 +56,7 @@ first_boot() {
   echo nonsense >> /etc/headwater/cluster.toml
   if systemctl reload headwater 2> /dev/null; then false; fi
   install -m 644 "$run/cluster.toml" /etc/headwater/
-  headwater revoke "$run" --region north --shared
+  headwater revoke "$run" --reader lost --elsewhere
   echo "ok: reload and revoke"
 
   # With west down, only its counter can let north vote.
@@ -109,10 +105,11 @@ second_boot() {
   headwater verify /var/lib/headwater/data "$run/data/north@1" --export from-disks.safetensors > /dev/null
   cmp model.safetensors from-disks.safetensors
   mv /var/lib/headwater/data /var/lib/headwater/old-data
-  rm -r /etc/headwater/formatted /run/headwater/*
+  rm -r /run/headwater/*
   run=second
   set_up --from model.safetensors
   start_others
+  headwater begin "$run"
   advances
   echo "ok: a new run starts from a lone survivor"
 

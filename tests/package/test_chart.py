@@ -2,10 +2,11 @@
 
 import shutil
 import socket
+import subprocess
 import tomllib
 
 import pytest
-from command import call, eventually, objects, output, refusal
+from command import BIN, call, eventually, objects, output, refusal
 from pods import CHART, HELM, Pods, files_in, helm, render, rendered, upgraded
 
 pytestmark = pytest.mark.skipif(not HELM, reason="needs helm: see .ci/install-helm")
@@ -64,15 +65,27 @@ def test_one_command_line_serves_the_first_start_an_eviction_and_an_empty_volume
         entries = objects("ledger", pods.folder, "--region", region, "--from", 1)
         return {each["index"]: each["digest"] for each in entries}
 
+    def begin(inside, timeout_s):
+        words = [
+            BIN / "headwater",
+            "begin",
+            inside,
+            "--permit-on-stdin",
+            f"--timeout-s={timeout_s}",
+        ]
+        permit = (pods.folder / "permit-to-begin").read_text()
+        return subprocess.run(words, input=permit, capture_output=True, text=True, check=False)
+
     with Pods(tmp_path, FIVE) as pods:
         north, east, south, west, center = (f"run-{region}-0" for region in FIVE)
         inside = pods.create(north)["/etc/headwater"]
         for name in (east, south, west):
             pods.create(name)
-        eventually(lambda: "but for center" in refusal("begin", inside, "--timeout-s=1"))
+        assert "permit-to-begin" in refusal("begin", inside)
+        eventually(lambda: "but for center" in begin(inside, 1).stderr)
         pods.create(center)
         eventually(lambda: "headwater begin" in pods.status("north").get("waiting_for", ""))
-        output("begin", inside, "--timeout-s=100")
+        assert begin(inside, 100).returncode == 0
         eventually(lambda: all(map(pods.is_ready, pods.names)))
         pods.site("oslo", "north")
         pods.advance("north")
@@ -94,7 +107,7 @@ def test_one_command_line_serves_the_first_start_an_eviction_and_an_empty_volume
         pods.kill(south, center)
         shutil.rmtree(pods.claim(south))
         pods.create(south)
-        assert "has begun already" in refusal("begin", inside, "--timeout-s=100")
+        assert "has begun already" in begin(inside, 100).stderr
         eventually(lambda: "needs to hear" in pods.status("south").get("waiting_for", ""))
         assert pods.is_ready(south) is False
 

@@ -30,9 +30,7 @@ class Hubs:
         for region in non_voters:
             self.edit(f'name = "{region}"\n', f'name = "{region}"\nreplica = false\n')
         self.give(*regions)
-        for region in regions:
-            for stripe in range(stripes):
-                output("format", self.home(region), "--region", region, "--stripe", stripe)
+        self.first_disks()
 
     @property
     def folder(self):
@@ -53,6 +51,30 @@ class Hubs:
                 # A hub that is starting must not find half a file.
                 whole = shutil.copy(self.folder / name, self.home(region) / "incoming")
                 whole.replace(self.home(region) / name)
+
+    def first_disks(self):
+        """Uses the permit, and gives each machine its disk. The run begins once they are up."""
+        output("begin", self.folder, "--offline")
+        for disk in list((self.folder / "data").iterdir()):
+            disks = self.home(disk.name.partition("@")[0]) / "data"
+            disks.mkdir(parents=True, exist_ok=True)
+            disk.rename(disks / disk.name)
+
+    def start_over(self):
+        """With new credentials, and new disks for all but the spares. The machines must be down."""
+        output("init", self.folder, "--again")
+        self.give(*self.regions)
+        kept = self.root / "spares"
+        kept.mkdir()
+        for disk in [*{disk for at in self.regions for disk in self.home(at).glob("data/*")}]:
+            if int(disk.name.partition("@")[2] or 0) < self.stripes:
+                shutil.rmtree(disk)
+            else:
+                disk.rename(kept / disk.name)
+        self.first_disks()
+        for disk in list(kept.iterdir()):
+            disk.rename(self.home(disk.name.partition("@")[0]) / "data" / disk.name)
+        kept.rmdir()
 
     def __enter__(self):
         return self
@@ -127,6 +149,13 @@ class Hubs:
         output("issue", self.folder, "--region", region, "--site", name, *options)
         issued = self.folder / f"credentials/sites/{region}/{name}.pem"
         return Path(shutil.copy(issued, self.root / f"{name}.pem"))
+
+    def credential(self, name, region):
+        """The site's file in the operator's folder. It is issued the first time."""
+        file = self.folder / f"credentials/sites/{region}/{name}.pem"
+        if not file.exists():
+            output("issue", self.folder, "--region", region, "--site", name)
+        return file
 
     def site(self, name, region, credential=None, values=20_000):
         return self.start(

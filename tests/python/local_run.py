@@ -1,11 +1,13 @@
 """A run for the tests and benchmarks of the Python package, whose sites are its callers."""
 
 import contextlib
+import itertools
 import json
 import os
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import numpy as np
 from command import BIN
@@ -32,6 +34,7 @@ class LocalRun:
     ):
         self.folder = folder
         self._sites = []
+        self._scripts = itertools.count()
         settings = self.QUICK if hub is None else hub
         self.is_plain = "outer_rate = 1.0\nouter_momentum = 0.0\n" in settings
         options = ["--run=test", "--budget-mbit-s=10000"]
@@ -78,19 +81,19 @@ class LocalRun:
         with self:
             yield self._hubs.processes
 
-    def options(self, region="north"):
-        credentials = self.folder / f"credentials/site-{region}.pem"
-        return {"hub": self.addresses[region], "credentials": credentials}
+    def options(self, region="north", name="site"):
+        """Each site needs a name of its own, since that says whose credential it gets."""
+        return {"hub": self.addresses[region], "credentials": self._hubs.credential(name, region)}
 
     def join(self, make, *arguments, region="north", **options):
         """Calls `make`, which is `headwater.join` or `headwater.ArraySite`."""
-        name = f"site-{len(self._sites)}"
-        self._sites.append(make(*arguments, **{"name": name, **self.options(region), **options}))
+        name = options.pop("name", f"site-{len(self._sites)}")
+        self._sites.append(make(*arguments, **{**self.options(region, name), **options}))
         return self._sites[-1]
 
-    def python(self, *words, region="north", python=sys.executable, **popen):
-        """Starts a script that finds its hub in the environment."""
-        options = self.options(region)
+    def python(self, *words, region="north", name=None, python=sys.executable, **popen):
+        """Starts a script that finds its hub and its credential in the environment."""
+        options = self.options(region, name or f"script-{next(self._scripts)}")
         paths = filter(None, [str(ROOT / "python"), os.getenv("PYTHONPATH")])
         environment = os.environ | {
             "HEADWATER_HUB": options["hub"],
@@ -119,6 +122,16 @@ class LocalRun:
     def exported_header(self):
         data = self.export().read_bytes()
         return json.loads(data[8 : 8 + int.from_bytes(data[:8], "little")])
+
+
+def as_site(name, options=None):
+    """For a script with several sites: `options`, or else the environment's, with the credential
+    of that site of the same region."""
+    given = Path(options["credentials"] if options else os.environ["HEADWATER_CREDENTIALS"])
+    own = given.with_stem(name)
+    if not own.exists():
+        headwater_command("issue", given.parents[3], "--region", given.parent.name, "--site", name)
+    return {**(options or {}), "credentials": own}
 
 
 def output_of(process, timeout_s=2 * PATIENCE_S):

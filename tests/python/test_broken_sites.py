@@ -28,7 +28,7 @@ class Member:
             {"w": self.weights},
             name=self.name,
             hub=",".join(hubs.site_addresses(region)),
-            credentials=hubs.folder / f"credentials/site-{region}.pem",
+            credentials=hubs.credential(self.name, region),
         )
 
     def step(self):

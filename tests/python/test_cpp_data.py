@@ -25,7 +25,7 @@ def test_a_pass_has_each_sample_once_though_all_hubs_crash(tmp_path):
     with LocalRun(tmp_path / "run", LocalRun.PREDICTABLE) as run, contextlib.ExitStack() as stack:
         sites = []
         for log, region in logs.items():
-            words = [*run.options(region).values(), log.name, str(SAMPLES)]
+            words = [*run.options(region, log.name).values(), log.name, str(SAMPLES)]
             output = stack.enter_context(log.open("w"))
             sites.append(
                 subprocess.Popen([ROOT / "build/test-bin/marking-site", *words], stdout=output)

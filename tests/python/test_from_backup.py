@@ -8,7 +8,6 @@ from backups import ShapedRun, back_up
 from command import BIN, objects, output
 from headwater import Data, Reader, RefusedError
 from hubs import SharingHubs
-from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun, step_until
 from readers import credential_of
 from tally import Tally
@@ -63,11 +62,11 @@ def test_a_run_from_a_backup_refuses_the_checkpoint_of_an_unrelated_run(tmp_path
         step_until(lambda: tally.site.version.number > 0)
         checkpoints["second"] = tally.site.state_dict()
         back_up(second.folder, tmp_path / "second-backups")
-    # Those of a sibling and of a grandparent are taken, and so is one that names no lineage.
+    # Those of a sibling and of a grandparent are taken.
     old = {key: checkpoints["first"][key] for key in ("version", "digest")}
     for source, states in (
         ("first", [checkpoints["second"]]),
-        ("second", [checkpoints["first"], old]),
+        ("second", [checkpoints["first"]]),
     ):
         options = ("--from-backup", tmp_path / f"{source}-backups")
         with ShapedRun(tmp_path / f"after-{source}", LocalRun.QUICK, *options) as run:
@@ -76,8 +75,7 @@ def test_a_run_from_a_backup_refuses_the_checkpoint_of_an_unrelated_run(tmp_path
     options = ("--from-backup", tmp_path / "first-backups")
     with (
         ShapedRun(tmp_path / "last", LocalRun.QUICK, *options) as run,
-        known_bug("a state of an earlier release has no lineage", raises=pytest.fail.Exception),
-        pytest.raises(RefusedError, match="another run"),
+        pytest.raises(RefusedError, match=r"0\.3\.0 saved .* join without a saved state"),
     ):
         Tally(run, 4000, name="oslo", state={key: checkpoints["unrelated"][key] for key in old})
 
@@ -98,7 +96,7 @@ def test_readers_of_the_old_run_dont_take_the_new_one_for_it(tmp_path):
         new, region = tmp_path / "new", "--region=north"
         kept = ("--from-backup", tmp_path / "backups", "--credentials-from", hubs.folder)
         output("init", new, region, f"--base-port={hubs.port}", *kept)
-        output("format", new, region)
+        output("begin", new, "--offline")
         hubs.start("new", BIN / "headwater", "serve", new, region, "--runtime", new / "runtime")
         with Reader(*hub, timeout_s=PATIENCE_S) as fresh:
             assert next(fresh.follow()).number == 0

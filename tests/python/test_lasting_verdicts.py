@@ -25,7 +25,7 @@ class Marker:
             {"marks": self.marks},
             name=f"site-{place}",
             hub=",".join(hubs.site_addresses("north")),
-            credentials=hubs.folder / "credentials/site-north.pem",
+            credentials=hubs.credential(f"site-{place}", "north"),
         )
 
     def step(self):

@@ -9,7 +9,7 @@ from known_bug import known_bug
 from local_run import HEADWATER, PATIENCE_S, LocalRun, headwater_command, step_until
 from test_health import Walker, hubs_of
 
-ODD = 'sør "1"'
+ODD = "odd.1"
 
 
 def pass_versions(walkers, count):

@@ -11,7 +11,7 @@ from local_run import PATIENCE_S, step_until
 from open_site import OpenSite
 from tally import Tally
 
-ODD = 'sør "1"'
+ODD = "odd.1"
 
 
 class Marker:

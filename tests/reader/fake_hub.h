@@ -80,7 +80,7 @@ class FakeHub final : public HubView {
 
   explicit FakeHub(std::uint32_t stripes = 1, TestAuthority issuer = TestAuthority())
       : authority(std::move(issuer)) {
-    OpenAs({"run", Role::kSite, "north"});
+    OpenAs({"run", Role::kSite, "north", "site"});
     config_.stripes = stripes;
     for (StripeId stripe = 0; stripe < stripes; ++stripe)
       Listen(processes.emplace_back(*this, stripe, config_));

@@ -15,7 +15,8 @@ TEST(Applicant, BringsItsPeersTheRefusalOfTheUpdateBeforeItsNewest) {
   *hello.mutable_model() = ToProto(std::vector<TensorSpec>{{"w", {8}}});
   hello.mutable_refused_before()->set_refusal("NaN");
   hello.mutable_newest()->set_steps_before(4);
-  const auto applicant = ReadHello(hello, {.role = Role::kSite, .region = "oslo"}, "oslo");
+  const auto applicant =
+      ReadHello(hello, {.role = Role::kSite, .region = "oslo", .name = "site"}, "oslo");
   ASSERT_TRUE(applicant.ok());
   ASSERT_EQ(applicant->newest.size(), 2);
   EXPECT_EQ(applicant->newest[0].refusal(), "NaN");

@@ -51,7 +51,8 @@ TEST(Dialing, AHubsPauseDoesNotUseUpASitesPatienceWithItsNamesake) {
   const TestAuthority authority;
   ScriptedHub hub(authority.Issue(Role::kHub, "north"));
   const std::string credential = testing::TempDir() + "namesake-" + std::to_string(RandomNonce());
-  std::ofstream(credential) << *IssueCredential(authority.pem(), {"run", Role::kSite, "north"});
+  std::ofstream(credential) << *IssueCredential(authority.pem(),
+                                                {"run", Role::kSite, "north", "site"});
   float weight = 0;
   const SiteOptions options{.hub = {hub.address(), credential},
                             .tensors = {{{.name = "w", .shape = {1}}, &weight, 0, 1}}};

@@ -123,7 +123,7 @@ TEST_P(Joining, ACredentialHoldsForItsRegionAndName) {
     site.options.hub = hub.Credential(region, name);
     return RefusalOf(site.Join());
   };
-  EXPECT_THAT(join("tokyo", ""), HasSubstr("for region \"tokyo\""));
+  EXPECT_THAT(join("tokyo", "anna"), HasSubstr("for region \"tokyo\""));
   EXPECT_THAT(join("oslo", "bert"), HasSubstr("for site \"bert\""));
   EXPECT_EQ(join("oslo", "anna"), "");
 }
@@ -131,7 +131,9 @@ TEST_P(Joining, ACredentialHoldsForItsRegionAndName) {
 TEST_P(Joining, ANameThatIsNotUtf8FailsAtOnce) {
   TestHub hub = MakeHub();
   hub.Begin(0);
-  EXPECT_THAT(TestSite(hub, "z\xfcrich").Join().error().message, HasSubstr("valid UTF-8"));
+  TestSite latin(hub, "zurich");
+  latin.options.name = "z\xfcrich";
+  EXPECT_THAT(latin.Join().error().message, HasSubstr("valid UTF-8"));
   EXPECT_TRUE(TestSite(hub, "z\xc3\xbcrich").Join().ok());
 }
 

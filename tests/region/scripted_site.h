@@ -12,11 +12,12 @@ namespace headwater::regional {
 
 class ScriptedSite {
  public:
-  explicit ScriptedSite(TestHub& hub, StripeId stripe = 0, const std::string& holder = "")
-      : layout_(*hub.layout),
+  explicit ScriptedSite(TestHub& hub, StripeId stripe = 0, const std::string& holder = "site")
+      : hub_(hub),
+        layout_(*hub.layout),
         stripe_(stripe),
         values_(layout_.StripeValues(stripe, hub.stripes())) {
-    channel_ = *Run(Channel::Dial(hub.tls(holder), hub.address(stripe), kPatience));
+    DialAs(holder);
   }
 
   void Send(const proto::FromSite& message, ByteView body = {}) {
@@ -38,6 +39,7 @@ class ScriptedSite {
 
   // `held` is the version of a model that an earlier hub gave it.
   void SendHello(const std::string& name, std::uint64_t session, std::optional<Version> held = {}) {
+    if (name != holder_) DialAs(name);
     proto::FromSite message;
     proto::Hello& hello = *message.mutable_hello();
     if (held) {
@@ -115,6 +117,12 @@ class ScriptedSite {
   }
 
  private:
+  void DialAs(const std::string& holder) {
+    if (channel_) channel_->Close();
+    holder_ = holder;
+    channel_ = *Run(Channel::Dial(hub_.tls(holder), hub_.address(stripe_), kPatience));
+  }
+
   static void SetRange(auto& to, const Range& from) {
     to.set_first(from.first);
     to.set_count(from.count);
@@ -135,6 +143,8 @@ class ScriptedSite {
     return *std::move(result);
   }
 
+  TestHub& hub_;
+  std::string holder_;
   const Layout& layout_;
   StripeId stripe_;
   Range values_;

@@ -11,7 +11,7 @@ using testing::HasSubstr;
 // A site of one rank at a hub of two stripes.
 struct TwoConnections {
   TwoConnections(TestHub& hub, const std::string& name, std::uint64_t session)
-      : control(hub), data(std::make_unique<ScriptedSite>(hub, 1)) {
+      : control(hub), data(std::make_unique<ScriptedSite>(hub, 1, name)) {
     data->Attach(control.Greet(name, session));
   }
   void TakeModel() {
@@ -202,10 +202,10 @@ TEST(Stripes, ADataConnectionNeedsTheSitesCredentialAndThisHubsTicket) {
               HasSubstr("for site \"bert\""));
   proto::Welcome old = welcome;
   old.set_hub_nonce(welcome.hub_nonce() + 1);
-  ScriptedSite late(hub, 1);
+  ScriptedSite late(hub, 1, "anna");
   late.Attach(old);
   EXPECT_TRUE(late.IsClosed());
-  ScriptedSite misdirected(hub, 0);
+  ScriptedSite misdirected(hub, 0, "anna");
   misdirected.Attach(welcome);
   EXPECT_TRUE(misdirected.IsClosed());
   EXPECT_EQ(hub.StatusOf("anna").state, "joining");
@@ -251,7 +251,7 @@ TEST(Stripes, AllMakeTheirVectorsWhileAGiftIsOnItsWay) {
   hub.layout = std::make_shared<Layout>(*Layout::Of({{.name = "w", .shape = {kValues}}}));
   const std::uint64_t before = ResidentBytes();
   ScriptedSite control(hub);
-  ScriptedSite data(hub, 1);
+  ScriptedSite data(hub, 1, "giver");
   control.SendHello("giver", 1, TestHub::VersionOf(3));
   data.Attach(control.Await(proto::ToSite::kWelcome).value().welcome());
   ASSERT_TRUE(control.Await(proto::ToSite::kAsk));

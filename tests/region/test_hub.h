@@ -138,12 +138,12 @@ class TestHub {
   StripeService& worker(StripeId stripe) { return stripes_.at(stripe); }
   [[nodiscard]] std::uint32_t stripes() const { return config_.stripes; }
   [[nodiscard]] const std::string& address(StripeId stripe = 0) const { return addresses_[stripe]; }
-  [[nodiscard]] TlsContext tls(const std::string& name = "") const {
+  [[nodiscard]] TlsContext tls(const std::string& name) const {
     return *TlsContext::FromPem(
         *IssueCredential(authority_.pem(), {"run", Role::kSite, "oslo", name}));
   }
 
-  HubAddress Credential(const std::string& region = "oslo", const std::string& name = "") {
+  HubAddress Credential(const std::string& region, const std::string& name) {
     const std::filesystem::path file = folder_ / std::to_string(RandomNonce());
     std::ofstream(file) << *IssueCredential(authority_.pem(), {"run", Role::kSite, region, name});
     return {address(), file};
@@ -278,7 +278,7 @@ class TestSite {
 
   TestSite(TestHub& hub, const std::string& name, float value = 0, std::uint32_t rank = 0,
            std::uint32_t ranks = 1, const std::vector<TensorSpec>& model = TestModel())
-      : options{.hub = hub.Credential(), .name = name, .rank = rank, .ranks = ranks} {
+      : options{.hub = hub.Credential("oslo", name), .name = name, .rank = rank, .ranks = ranks} {
     for (const TensorSpec& spec : model) {
       std::uint64_t count = 1;
       for (const std::uint64_t extent : spec.shape) count *= extent;

@@ -46,7 +46,8 @@ class DrivenRegion : RegionDriver {
 
   void Greet(const proto::Hello& hello) {
     ranks[++last_connection_];
-    Result<Applicant> applicant = ReadHello(hello, {.role = Role::kSite, .region = "oslo"}, "oslo");
+    Result<Applicant> applicant =
+        ReadHello(hello, {.role = Role::kSite, .region = "oslo", .name = hello.name()}, "oslo");
     if (!applicant.ok()) return region.OnBadHello(last_connection_, hello.name(), "it is bad");
     region.OnHello(last_connection_, *std::move(applicant), now);
   }

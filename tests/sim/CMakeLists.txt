@@ -14,6 +14,7 @@ add_test(NAME sim.agreement COMMAND headwater-sim --kind agreement --seeds 1..30
 add_test(NAME sim.hubs COMMAND headwater-sim --kind hubs --seeds 1..1000 --jobs 2)
 add_test(NAME sim.stripes COMMAND headwater-sim --kind stripes --seeds 1..300 --jobs 2)
 add_test(NAME sim.sites COMMAND headwater-sim --kind sites --seeds 1..150 --jobs 2)
+add_test(NAME sim.thefts COMMAND headwater-sim --kind thefts --seeds 1..60 --jobs 2)
 add_test(NAME sim.spares.agreement
          COMMAND headwater-sim --kind agreement --spares --seeds 1..3000 --jobs 2)
 add_test(NAME sim.spares.vouching
@@ -35,7 +36,7 @@ add_test(NAME sim.placement COMMAND headwater-sim --kind placement --seeds 1..30
 add_test(NAME sim.life COMMAND headwater-sim --kind life --seeds 1..2000 --jobs 2)
 set_tests_properties(sim.life sim.placement sim.uneven sim.sites sim.rot.hubs sim.rot.stripes sim.agreement sim.hubs sim.stripes sim.spares.agreement sim.spares.hubs
                      sim.copies.vouching sim.copies.stripes
-                     sim.data sim.spares.data sim.spares.stripes sim.spares.sites sim.spares.vouching PROPERTIES PROCESSORS 2 TIMEOUT 1200)
+                     sim.thefts sim.data sim.spares.data sim.spares.stripes sim.spares.sites sim.spares.vouching PROPERTIES PROCESSORS 2 TIMEOUT 1200)
 function(voters_test name seeds)
   add_test(NAME sim.voters.${name} COMMAND headwater-sim --voters --seeds 1..${seeds} --jobs 2 ${ARGN})
   set_tests_properties(sim.voters.${name} PROPERTIES PROCESSORS 2 TIMEOUT 1200)

@@ -32,6 +32,8 @@ std::unique_ptr<Cluster> MakeAgreementCluster(World& world);
 std::unique_ptr<Cluster> MakeHubCluster(World& world);
 // The same with the regional tier, and with sites that have faults of their own.
 std::unique_ptr<Cluster> MakeSiteCluster(World& world);
+// The same, and an operator revokes sites' credentials.
+std::unique_ptr<Cluster> MakeTheftCluster(World& world);
 // The same, and the run hands out the sites' samples.
 std::unique_ptr<Cluster> MakeDataCluster(World& world);
 

@@ -71,7 +71,7 @@ std::vector<RegionPlan> DrawRegions(World& world, const ClusterConfig& config) {
   return plans;
 }
 
-enum class Members { kStubs, kSites, kSitesWithData };
+enum class Members { kStubs, kSites, kSitesWithData, kSitesWithThieves };
 
 class HubCluster : public Cluster {
  public:
@@ -90,6 +90,7 @@ class HubCluster : public Cluster {
       if (const auto& sites = plans_[region].sites) sites_->Populate(region, sites->first);
     }
     if (members == Members::kSitesWithData) sites_->HandOutData();
+    if (members == Members::kSitesWithThieves) sites_->PlanRevocations();
   }
 
   std::unique_ptr<Process> Boot(HostId host) override {
@@ -99,13 +100,15 @@ class HubCluster : public Cluster {
     for (const auto& [version, kept] : *ledger_checker_.chosen().tip().kept) {
       if (world_.Impaired(world_.RegionOf(host)) && !Survives(kept)) wiped_.insert(version);
     }
-    return std::make_unique<WholeHub>(
+    auto hub = std::make_unique<WholeHub>(
         world_, model_checker_, config_, host,
         [this](SimRegion::Context context) -> std::unique_ptr<SimRegion> {
           if (sites_) return sites_->MakeRegion(std::move(context));
           const RegionPlan& plan = plans_[world_.RegionOf(context.host)];
           return std::make_unique<MarkingRegion>(std::move(context), plan.sites);
         });
+    if (sites_) hub->FollowRevocations(sites_->RevocationsAt(host));
+    return hub;
   }
 
   void Check(HostId host) override {
@@ -285,6 +288,10 @@ std::unique_ptr<Cluster> MakeSiteCluster(World& world) {
 
 std::unique_ptr<Cluster> MakeDataCluster(World& world) {
   return std::make_unique<HubCluster>(world, Members::kSitesWithData);
+}
+
+std::unique_ptr<Cluster> MakeTheftCluster(World& world) {
+  return std::make_unique<HubCluster>(world, Members::kSitesWithThieves);
 }
 
 }  // namespace headwater::sim

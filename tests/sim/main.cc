@@ -68,7 +68,8 @@ void RequireProgress(World& world, Cluster& cluster, const char* otherwise,
 }
 
 void RunSeed(ClusterMaker make, std::uint64_t seed, const Options& options) {
-  const bool has_sites = options.kind == "sites" || options.kind == "data";
+  const bool has_sites =
+      options.kind == "sites" || options.kind == "thefts" || options.kind == "data";
   World world(seed,
               {options.kind == "stripes" || (has_sites && seed % 3 == 0), options.spares,
                options.rot, options.uneven, options.vouching, options.copies, options.voters},
@@ -180,6 +181,7 @@ int Main(int argc, char** argv) {
                                                      {"hubs", MakeHubCluster},
                                                      {"stripes", MakeHubCluster},
                                                      {"sites", MakeSiteCluster},
+                                                     {"thefts", MakeTheftCluster},
                                                      {"data", MakeDataCluster},
                                                      {"placement", nullptr},
                                                      {"life", nullptr}};
@@ -190,7 +192,7 @@ int Main(int argc, char** argv) {
       ->required();
   app.add_option("--kind", options.kind,
                  "Agreement alone, whole hubs, hubs of several stripes, hubs with sites, sites "
-                 "with data, the "
+                 "with thefts or with data, the "
                  "placement of one hub's stripes, or the life cycle of its machines")
       ->check(CLI::IsMember(kinds))
       ->capture_default_str();

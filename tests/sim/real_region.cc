@@ -64,14 +64,20 @@ void RealRegion::Read(ConnectionId id, Connection& connection) {
        wire.up.pop_front()) {
     const proto::FromSite& message = wire.up.front();
     connection.heard_at = now;
+    const std::string& name = config_.regions[region()].name;
+    if (message.has_hello())
+      connection.credential = sites_.credentials().Of(name, message.hello().session());
+    if (revocations_ && revocations_->Voids(connection.credential)) {
+      wire.closed = true;
+      return;
+    }
     if (!message.has_hello()) {
       region_.OnHeard(id, now);
       region_.OnMessage(id, message, now);
       continue;
     }
-    const std::string& name = config_.regions[region()].name;
     Result<regional::Applicant> applicant =
-        regional::ReadHello(message.hello(), {.role = Role::kSite, .region = name}, name);
+        regional::ReadHello(message.hello(), connection.credential, name);
     World::Require(applicant.ok(), "a site's hello was malformed");
     region_.OnHello(id, *std::move(applicant), now);
   }

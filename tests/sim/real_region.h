@@ -26,7 +26,10 @@ class RealRegion final : public SimRegion, private regional::RegionDriver {
   void Train() override;
   RegionalStripe& stripe(StripeId stripe) override { return stripes_.at(stripe); }
 
-  void SetRun(const RunView& run) override { region_.SetRun(run, world().now()); }
+  void SetRun(const RunView& run) override {
+    revocations_ = run.revocations;
+    region_.SetRun(run, world().now());
+  }
   [[nodiscard]] RegionView view() const override { return region_.view(world().now()); }
   void WantFirstWeights() override { region_.WantFirstWeights(); }
   void Grant(std::uint64_t incarnation) override;
@@ -47,6 +50,7 @@ class RealRegion final : public SimRegion, private regional::RegionDriver {
   struct Connection {
     std::shared_ptr<Wire> wire;
     Instant heard_at;
+    Identity credential{};
   };
   struct Attached {
     Range holds;
@@ -96,6 +100,7 @@ class RealRegion final : public SimRegion, private regional::RegionDriver {
   regional::Region region_;
   std::deque<SimStripe> stripes_;
   std::map<ConnectionId, Connection> connections_;
+  std::shared_ptr<const Revocations> revocations_;
   ConnectionId last_connection_ = 0;
   Instant ticked_at_;
   Instant awake_since_;

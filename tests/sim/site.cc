@@ -82,13 +82,17 @@ void SimSite::Disturb() {
     Stop(rank);
     Start(rank);
   } else if (fault == 4) {
-    for (Rank& each : ranks_) Stop(each);
+    Restart();
   } else if (std::ranges::all_of(ranks_, [](auto& any) { return any.session->has_model(); })) {
     for (Rank& each : ranks_) {
       each.vote.reset();
       each.leaves_at = world_.now() + random.Seconds(0, 3);
     }
   }
+}
+
+void SimSite::Restart() {
+  for (Rank& each : ranks_) Stop(each);
 }
 
 void SimSite::Start(Rank& rank) {
@@ -108,6 +112,7 @@ void SimSite::Start(Rank& rank) {
     held.set_count(whole.count * (index + 1) / ranks_.size() - first);
   }
   rank = {.id = hello.session()};
+  checker_.credentials().OnStarted(name_, rank.id);
   rank.session.emplace(std::move(hello), newest_seen_);
   for (Rank& each : ranks_) each.vote.reset();
 }

@@ -28,6 +28,8 @@ class SimSite {
 
   // Its first rank, or each one, takes batches from the run.
   void TakeData(DataOptions options, bool every_rank);
+  void Restart();
+  [[nodiscard]] const std::string& name() const { return name_; }
   [[nodiscard]] Duration step() const { return step_; }
 
   void Mark();

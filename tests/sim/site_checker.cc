@@ -72,6 +72,8 @@ void SiteChecker::Audit() {
     if (!update.delta || chosen_.Lookup(*update.delta) != Verdict::kApplied) continue;
     World::Require(!update.fate || update.fate->verdict == Verdict::kApplied,
                    "a site was told that an applied update is in no version");
+    World::Require(!credentials_.WasRevoked(key.first, chosen_, *chosen_.IndexOf(*update.delta)),
+                   "work that came with a revoked credential was applied");
     if (update.part.rank == 0)
       tokens[{update.delta->region, update.part.site}] += update.part.tokens;
   }

@@ -12,6 +12,7 @@
 #include "config/config.h"
 #include "headwater/site.h"
 #include "ledger/ledger.h"
+#include "sim/credentials.h"
 #include "sim/data_checker.h"
 #include "sim/wire.h"
 #include "work/books.h"
@@ -35,6 +36,7 @@ class SiteChecker {
   // What must hold however long after a fate was told.
   void Audit();
   DataChecker& data() { return data_; }
+  Credentials& credentials() { return credentials_; }
 
   [[nodiscard]] bool has_fate(std::uint64_t session, std::uint64_t update) const;
   // How many of the site's have reached a delta.
@@ -54,6 +56,7 @@ class SiteChecker {
   const ClusterConfig& config_;
   const Ledger& chosen_;
   DataChecker data_{chosen_};
+  Credentials credentials_;
   std::map<std::pair<std::uint64_t, std::uint64_t>, Update> updates_;  // By session and number.
   // What the first rank to hear it was told, by the update's site, first step and steps.
   std::map<std::tuple<std::string, std::uint64_t, std::uint64_t>, Verdict> verdicts_;

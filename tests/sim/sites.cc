@@ -48,6 +48,22 @@ void Sites::HandOutData() {
   }
 }
 
+void Sites::PlanRevocations() {
+  Random& random = world_.random();
+  for (auto& [region, sites] : sites_) {
+    const std::string& name = config_.regions[region].name;
+    for (SimSite& site : sites) {
+      if (random.Chance(0.5)) continue;
+      const Duration at = random.Seconds(2, ToSeconds(kFaultTime) - 10);
+      const bool renewed = random.Chance(0.4);
+      world_.After(at, [this, name, &site, renewed] {
+        checker_.credentials().Revoke(world_, name, site.name(), renewed);
+      });
+      if (!renewed) world_.After(at + random.Seconds(1, 10), [&site] { site.Restart(); });
+    }
+  }
+}
+
 std::unique_ptr<SimRegion> Sites::MakeRegion(SimRegion::Context context) {
   const auto own = firsts_.find(world_.RegionOf(context.host));
   const FirstWeights& first = (own == firsts_.end() ? firsts_.begin() : own)->second;

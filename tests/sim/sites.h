@@ -21,6 +21,9 @@ class Sites {
   void Populate(RegionId region, const FirstWeights& first);
   // All sites then share a set that ends, and some mix in an endless one, or their region's own.
   void HandOutData();
+  // During the faults, sites are renewed or robbed, and their older credentials revoked.
+  void PlanRevocations();
+  const std::string& RevocationsAt(HostId host) { return checker_.credentials().ListAt(host); }
   // Requires that some region is populated.
   std::unique_ptr<SimRegion> MakeRegion(SimRegion::Context context);
 

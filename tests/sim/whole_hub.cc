@@ -85,6 +85,9 @@ void WholeHub::OnTick() {
       if (world.now() >= world.machine(member.place.host).hung_until) region_->Train();
       if (world.now() < wish_until_ && head_->serving()) std::ignore = head_->Submit(wish_);
       WishDrains();
+      if (revocations_ != nullptr &&
+          std::exchange(revocations_read_, revocations_->size()) != revocations_->size())
+        head_->OnRevocations(*revocations_);
       head_->OnTick();
     }
     member.stripe->OnTick();

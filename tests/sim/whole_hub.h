@@ -47,6 +47,8 @@ class WholeHub : public WanProcess {
   [[nodiscard]] bool informed() const override;
   // Otherwise its region has no sites, and its head doesn't use it.
   [[nodiscard]] bool whole() const { return missing_.empty(); }
+  // The head reads it whenever it has grown.
+  void FollowRevocations(const std::string& list) { revocations_ = &list; }
   SimRegion& region() { return *region_; }
   Stripe& stripe(StripeId stripe) { return *members_[stripe].stripe; }
   [[nodiscard]] const SimRegion& region() const { return *region_; }
@@ -90,6 +92,8 @@ class WholeHub : public WanProcess {
   bool in_doubt_ = false;  // As in SimRegion::Context.
   proto::Order wish_;      // It is repeated for a while, as the command does.
   Instant wish_until_;
+  const std::string* revocations_ = nullptr;
+  std::size_t revocations_read_ = 0;
 };
 
 }  // namespace headwater::sim

@@ -39,6 +39,12 @@ foreach(switch WORD_OF_VOTERS SKIP_ONE WORD_OF_HEADS ANY_PROCESS)
   spec_test(fails_with_${switch} fails -D${switch})
 endforeach()
 
+set(model revoking)
+spec_test(revoking holds)
+foreach(switch ONLY_LEADERS_LIST KEEP_CUTS CLEAR_AT_ONCE)
+  spec_test(fails_with_${switch} fails -D${switch})
+endforeach()
+
 set(model chapters)
 spec_test(chapters holds)
 foreach(switch VOTE_WITH_GAP RECOVER_WITH_GAP FORGET_SKIPS)

@@ -200,8 +200,7 @@ TEST_F(StoreTest, ARunOfTheSameNameIsToldByItsAuthorityAndItsFormats) {
   Populate();
   EXPECT_EQ(open({.authority = {1, 1}}), "");
   const auto before = disk_.Copy(kData);
-  EXPECT_THAT(open({.authority = {2, 2}}), HasSubstr("that run had other credentials"));
-  EXPECT_THAT(open({.authority = {1, 1}, .restarts = 1}), HasSubstr("format --again"));
+  EXPECT_THAT(open({.authority = {2, 2}}), HasSubstr("an earlier start of this one"));
   EXPECT_EQ(disk_.Copy(kData), before);
 }
 

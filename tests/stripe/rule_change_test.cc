@@ -9,7 +9,6 @@
 #include "global/leader/beat.h"
 #include "global/leader/update_rule.h"
 #include "global/stripe/global_model.h"
-#include "main/known_bug.h"
 
 namespace headwater {
 namespace {
@@ -223,7 +222,7 @@ TEST(RuleChange, AShortVersionUnderARateAloneTakesNothingOutOfG) {
   }
 }
 
-TEST(RuleChange, KnownBugAClosingVersionHoldsEachStepOfARunWithTheOldShortLook) {
+TEST(RuleChange, AClosingVersionHoldsEachStepOfARunWithTheOldShortLook) {
   const ClusterConfig config{.outer_rate = 0.1F, .outer_momentum = 0.9F};
   proto::OuterRule old = OuterRuleFor(config, kOneRegion, kSteps, {1e6});
   old.set_look_ahead(0.1F * 0.9F * 0.9F);
@@ -231,7 +230,7 @@ TEST(RuleChange, KnownBugAClosingVersionHoldsEachStepOfARunWithTheOldShortLook) 
   walk.Apply(old, 1);
   walk.Work(config, 30, 1);
   walk.Close();
-  KnownBug([&] { EXPECT_NEAR(walk.surplus(), 0, 1e-3); });
+  EXPECT_NEAR(walk.surplus(), 0, 1e-3);
 }
 
 TEST(RuleChange, APayOutToARateAloneKeepsItsGainWhateverItsVersionsHold) {

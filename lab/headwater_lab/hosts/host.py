@@ -74,7 +74,7 @@ def run_host(prepared: Prepared, options: HostOptions) -> Path:
         if share.machine:
             commands.write_cluster()
             if not any(only(read_lines(life.actions), "process") for life in folder.lives):
-                commands.format(share.machine)
+                commands.install_disk(share.machine)
         _Life(commands, folder, share, start, options).play()
     append_line(folder.actions, "stopped")
     aftermath.examine(scenario, folder, options.programs, options.say)

@@ -89,8 +89,8 @@ class RunFolder:
     def backup_log(self, region: Region) -> Path:
         return self.log(f"backup:{region.name}")
 
-    def credentials(self, role: str, region: Region) -> Path:
-        return self.cluster / "credentials" / f"{role}-{region.name}.pem"
+    def credentials(self, region: Region, site: str) -> Path:
+        return self.cluster / "credentials" / "sites" / region.name / f"{site}.pem"
 
     def prepare(self) -> None:
         """Makes the folder ready. It replaces an earlier run, and never anything else."""

@@ -51,7 +51,7 @@ def _start_from(backup: Path, folder: RunFolder, programs: Programs) -> Line:
     patiently = flags(timeout_s=PATIENCE_S)
     try:
         output("init", *flags(from_backup=backup, base_port=reserve_ports(2)[0]))
-        output("format")
+        call([programs["headwater"], "begin", run, "--offline"])
         hub.start()
         digest = WROTE.findall(output("export", run / "model", *patiently))[0][1]
         members = map(json.loads, output("members", "--json", *patiently).splitlines())

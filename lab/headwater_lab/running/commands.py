@@ -24,6 +24,7 @@ from headwater_lab.scenarios.scenario import BLOCK_VALUES, Machine, Region, Scen
 from headwater_lab.scenarios.toml_text import toml_of
 
 SMALL_MODEL_VALUES = 2_000_000
+OBSERVER = "observer"
 
 
 @dataclass(frozen=True)
@@ -44,7 +45,7 @@ class Commands:
         return self.folder.scratch / f"control-{site.slot}"
 
     def write_cluster(self) -> None:
-        """Writes the cluster file and makes the credentials."""
+        """Writes the cluster file and makes the credentials and the first disks."""
         model = self.scenario.model
         for key, words in (("command", model.command), ("evaluate", model.evaluate)):
             if words and not shutil.which(words[0]):
@@ -54,29 +55,37 @@ class Commands:
         result = call([headwater, "init", cluster])
         if result.returncode:
             raise UsageError(f"the hubs refuse this scenario: {result.stderr.strip()}")
+        holders = [(site.region, site.member) for site in self.scenario.sites]
+        for region, name in [*holders, *((region, OBSERVER) for region in self.scenario.regions)]:
+            if not self.folder.credentials(region, name).exists():
+                self._operate("issue", *flags(region=region.name, site=name))
+        if (cluster / "permit-to-begin").exists():
+            self._operate("begin", "--offline")
 
-    def format(self, machine: Machine) -> None:
-        """A spare starts with nothing."""
-        if machine.is_spare:
-            return
-        result = call(self._on_machine("format", machine))
+    def _operate(self, verb: str, *options: Argument) -> None:
+        result = call([self.programs["headwater"], verb, self.folder.cluster, *options])
         if result.returncode:
-            raise RunError(f"could not format the disk of {machine.name}: {result.stderr.strip()}")
+            raise RunError(f"`headwater {verb}` failed: {result.stderr.strip()}")
+
+    def install_disk(self, machine: Machine) -> None:
+        """A spare starts with nothing."""
+        if not machine.is_spare:
+            name = machine.region.name + (f"@{machine.index}" if machine.index else "")
+            first = self.folder.cluster / "data" / name
+            shutil.copytree(first, self.folder.disk(machine), dirs_exist_ok=True)
 
     def hub(self, machine: Machine) -> Process:
-        command = [*self._on_machine("serve", machine), *flags(runtime=self.runtime(machine))]
-        if rate := self.scenario.disk_mb_s:
-            disk = f"LD_PRELOAD={self.programs['headwater-disk.so']}"
-            command = ["env", disk, f"HEADWATER_LAB_DISK_MB_S={rate}", *command]
-        return self._process(machine.name, command)
-
-    def _on_machine(self, verb: str, machine: Machine) -> list[Argument]:
         options = flags(region=machine.region.name, data=self.folder.disk(machine))
         if machine.is_spare:
             options += flags(spare=machine.index - self.scenario.stripes)
         elif machine.index:
             options += flags(stripe=machine.index)
-        return [self.programs["headwater"], verb, self.folder.cluster, *options]
+        options += flags(runtime=self.runtime(machine))
+        command: list[Argument] = [self.programs["headwater"], "serve", self.folder.cluster]
+        if rate := self.scenario.disk_mb_s:
+            disk = f"LD_PRELOAD={self.programs['headwater-disk.so']}"
+            command = ["env", disk, f"HEADWATER_LAB_DISK_MB_S={rate}", *command]
+        return self._process(machine.name, [*command, *options])
 
     def observer(self, region: Region, snapshots: bool = True) -> Process:
         options = flags(record=self.folder.observer_record(region), poll_ms=40)
@@ -150,14 +159,16 @@ class Commands:
         if model.kind == "synthetic":
             settings |= {"marks": self._marks_per_site(), "stripes": scenario.stripes}
             settings |= self.places.rank
-        command = [*self._client("headwater-site", site.region), *flags(**settings | model.options)]
-        return self._process(site.name, command)
+        command = self._client("headwater-site", site.region, site.member)
+        return self._process(site.name, [*command, *flags(**settings | model.options)])
 
     def _script(self, site: Site, settings: Mapping[str, Argument]) -> Process:
         model = self.scenario.model
         environment = {f"HEADWATER_LAB_{key.upper()}": str(v) for key, v in settings.items()}
         environment["HEADWATER_HUB"] = self._site_address(site.region)
-        environment["HEADWATER_CREDENTIALS"] = str(self.folder.credentials("site", site.region))
+        environment["HEADWATER_CREDENTIALS"] = str(
+            self.folder.credentials(site.region, site.member)
+        )
         environment["HEADWATER_SITE"] = site.member
         environment["OMP_NUM_THREADS"] = os.environ.get("OMP_NUM_THREADS", "1")
         environment["HEADWATER_RECORD"] = str(self.folder.site_record(site))
@@ -192,9 +203,9 @@ class Commands:
         """A client that is given every machine's address finds the head, wherever it has moved."""
         return ",".join(self.places.machines[machine].site_address for machine in region.machines)
 
-    def _client(self, program: str, region: Region) -> list[Argument]:
+    def _client(self, program: str, region: Region, name: str = OBSERVER) -> list[Argument]:
         address = self._site_address(region)
-        credentials = self.folder.credentials("site", region)
+        credentials = self.folder.credentials(region, name)
         return [self.programs[program], *flags(hub=address, credentials=credentials)]
 
     def _process(

@@ -54,7 +54,7 @@ def run_scenario(scenario: Scenario, folder: RunFolder, options: RunOptions) -> 
             commands = Commands(scenario, folder, options.programs, places, runtime_root)
             commands.write_cluster()
             for machine in scenario.machines:
-                commands.format(machine)
+                commands.install_disk(machine)
             cluster = Cluster(commands, emulator)
             stack.callback(cluster.close)
             _Run(commands, cluster, options).play(emulated=emulator is not None)

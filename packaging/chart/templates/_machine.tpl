@@ -70,7 +70,7 @@ spec:
       containers:
         - name: hub
           image: {{ quote .Values.image }}
-          # It never formats. With an empty volume it catches up, or waits for `headwater begin`.
+          # With an empty volume it catches up, or waits for `headwater begin`.
           command:
             - headwater
             - serve

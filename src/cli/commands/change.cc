@@ -166,10 +166,8 @@ Status RunAddRegion(const Arguments& arguments) {
   HW_TRY(edit->Save("all hubs' machines"));
   const auto added = static_cast<RegionId>(config.regions.size() - 1);
   fmt::print(
-      "Give the new machines that file and {}, and start `headwater serve {} --region {}`{}. "
-      "They need no format.\n",
-      edit->cluster().credential(Role::kHub, added).string(), arguments.dir,
-      config.regions[added].name,
+      "Give the new machines that file and {}, and start `headwater serve {} --region {}`{}.\n",
+      edit->cluster().hub_credential(added).string(), arguments.dir, config.regions[added].name,
       config.regions[added].machines.size() > 1 ? " with each --stripe and --spare" : "");
   return {};
 }

@@ -3,18 +3,17 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "cli/command_line.h"
 #include "cli/reader_options.h"
+#include "folder/cluster_folder.h"
 #include "folder/region_text.h"
 
 namespace headwater {
 
 void AddInit(CommandLine& line);
-void AddFormat(CommandLine& line);
 void AddChanges(CommandLine& line);
 void AddPlan(CommandLine& line);
 void AddCredentials(CommandLine& line);
@@ -60,18 +59,7 @@ struct InitArguments {
 };
 Status RunInit(const InitArguments& arguments);
 
-// Of `format` and `serve`.
-struct MachineArguments {
-  std::string dir;
-  std::string region;
-  std::optional<std::uint32_t> stripe;
-  std::string data;
-  bool again = false;
-  std::optional<std::uint32_t> spare;
-  std::string runtime;
-  double stop_s = 0;
-  bool has_stop_s = false;
-};
-Status RunFormat(const MachineArguments& arguments);
+// Writes each stripe's first disk in DIR/data, so that the run begins once its hubs are up.
+Status BeginOffline(const ClusterFolder& cluster);
 
 }  // namespace headwater

@@ -18,12 +18,11 @@ namespace {
 
 struct Arguments {
   std::string dir;
-  // These six name the holder of a credential.
+  // These five name the holder of a credential.
   std::string region;
   std::string site;
   std::string reader;
   bool hub = false;
-  bool shared = false;
   bool for_operator = false;
 
   double days = 0;
@@ -128,10 +127,27 @@ Status Issue(const ClusterFolder& cluster, const Authority& authority, Identity 
   return WriteNew(cluster.credential(holder), credential);
 }
 
+// The permit comes last, so that a crash leaves none for a start that has begun.
+Status WriteStart(const ClusterFolder& cluster, const Result<std::string>& authority_pem) {
+  HW_TRY(WriteNew(cluster.authority(), authority_pem));
+  const auto authority = Authority::Open(cluster);
+  HW_TRY(authority);
+  return WriteNew(cluster.permit(), authority->tls.identity().starts.front() + "\n");
+}
+
+std::vector<Identity> HubsAndOperator(const ClusterFolder& cluster) {
+  std::vector<Identity> holders;
+  for (const RegionConfig& region : cluster.config.regions) {
+    if (!region.removed) holders.push_back({cluster.config.run, Role::kHub, region.name});
+  }
+  if (Exists(cluster.authority())) holders.push_back({cluster.config.run, Role::kOperator});
+  return holders;
+}
+
 int HoldersNamed(const Arguments& arguments) {
   return static_cast<int>(
       std::ranges::count(std::array{!arguments.site.empty(), !arguments.reader.empty(),
-                                    arguments.hub, arguments.shared, arguments.for_operator},
+                                    arguments.hub, arguments.for_operator},
                          true));
 }
 
@@ -139,7 +155,7 @@ Result<Identity> HolderOf(const ClusterFolder& cluster, const Arguments& argumen
   const bool regional = !arguments.for_operator && arguments.reader.empty();
   if (HoldersNamed(arguments) != 1 || regional == arguments.region.empty()) {
     return Error{ErrorCode::kInvalid,
-                 "name one holder: --region R with --site NAME, --hub or --shared; --reader NAME; "
+                 "name one holder: --region R with --site NAME or --hub; --reader NAME; "
                  "or --operator"};
   }
   if (arguments.for_operator) return Identity{cluster.config.run, Role::kOperator};
@@ -174,14 +190,11 @@ Result<WallTime> Revoke(const ClusterFolder& cluster, const Identity& holder,
   const auto authority = Authority::Open(cluster);
   HW_TRY(authority);
   if (!holder.name.empty() && !arguments.elsewhere && !Exists(cluster.credential(holder))) {
-    return Error{
-        ErrorCode::kNotFound,
-        fmt::format(
-            "nothing was revoked, as this folder has no credential for {}. Check "
-            "the spelling with `headwater credentials`. If the file was deleted, "
-            "or issued in another folder, pass --elsewhere. That also bars the name of a site "
-            "with its region's shared credential, but only --shared voids that one",
-            holder.Holder())};
+    return Error{ErrorCode::kNotFound,
+                 fmt::format("nothing was revoked, as this folder has no credential for {}. Check "
+                             "the spelling with `headwater credentials`. If the file was deleted, "
+                             "or issued in another folder, pass --elsewhere",
+                             holder.Holder())};
   }
   auto before = arguments.older ? MomentToSpare(cluster, *authority, holder)
                                 : NextMoment(cluster, *authority, holder);
@@ -272,7 +285,6 @@ bool IsHoldersPlace(const ClusterFolder& cluster, const Path& file) {
   std::vector<Identity> holders{{.role = Role::kOperator}, {.role = Role::kReader, .name = name}};
   for (const RegionConfig& region : cluster.config.regions) {
     holders.push_back({.role = Role::kHub, .region = region.name});
-    holders.push_back({.region = region.name});
     holders.push_back({.region = region.name, .name = name});
   }
   return std::ranges::any_of(
@@ -280,6 +292,8 @@ bool IsHoldersPlace(const ClusterFolder& cluster, const Path& file) {
 }
 
 std::string StateOf(const Identity& holder, const TlsContext& judge, const Path& file) {
+  if (holder.shared()) return "shared, so void";
+  if (!OfOneStart(judge.identity(), holder)) return "of another start";
   if (judge.IsRevoked(holder)) return "revoked";
   if (!judge.JudgeMember(holder).ok()) return "region removed";
   if (holder.expired()) return "expired";
@@ -298,9 +312,13 @@ Status CheckMayTakeCredentials(const ClusterFolder& cluster, const ClusterFolder
   }
   const auto authority = Authority::Open(earlier);
   HW_TRY(authority);
-  const auto own = ReadIfAny(cluster.authority());
-  HW_TRY(own);
-  if (*own ? *own == authority->pem : cluster.CredentialFiles().empty()) return {};
+  if (!Exists(cluster.authority()) && cluster.CredentialFiles().empty()) return {};
+  // An earlier call may have got that far.
+  const auto own = Authority::Open(cluster);
+  if (own.ok() && own->tls.authority() == authority->tls.authority() &&
+      !OfOneStart(own->tls.identity(), authority->tls.identity())) {
+    return {};
+  }
   return Error{ErrorCode::kRefused,
                fmt::format("{} has other credentials already; start the new run in another folder",
                            cluster.dir.string())};
@@ -316,55 +334,56 @@ Result<std::string> RevocationsOf(const ClusterFolder& cluster, std::string_view
 }
 
 Status TakeCredentials(const ClusterFolder& cluster, const ClusterFolder& earlier) {
-  std::vector<Path> files = earlier.CredentialFiles();
-  files.insert(files.begin(), earlier.authority());
-  for (const Path& file : files) {
+  const auto authority = Authority::Open(earlier);
+  HW_TRY(authority);
+  if (!Exists(cluster.authority())) {
+    HW_TRY(WriteStart(cluster,
+                      NextStart(authority->pem, cluster.config.run, EarlierSites::kAdmitted)));
+  }
+  for (const Path& file : earlier.CredentialFiles()) {
     const Path copy = cluster.dir / file.lexically_relative(earlier.dir);
     const auto text = ReadIfAny(file);
     HW_TRY(text);
-    if (!*text || Exists(copy)) continue;
+    const auto holder = ReadIdentity(file);
+    if (!*text || !holder.ok() || MayOperate(*holder) || holder->shared() || Exists(copy)) continue;
     HW_TRY(MakeFolders(FileSystem::Real(), copy.parent_path()));
     HW_TRY(PublishFile(copy, Readers::kOwner, AsBytes(**text)));
   }
   if (!cluster.config.revoked.empty()) HW_TRY(SaveRevocations(cluster, cluster.config.revoked));
-  fmt::print("kept the credentials of {}\n", earlier.dir.string());
-  // The backup may have revoked those of an old copy of the folder.
+  fmt::print("kept the sites' and readers' credentials of {}\n", earlier.dir.string());
+  return {};
+}
+
+Status IssueMissing(const ClusterFolder& cluster, std::vector<Identity> holders) {
+  std::erase_if(holders, [&](const Identity& each) { return Exists(cluster.credential(each)); });
+  if (holders.empty()) return {};
   const auto authority = Authority::Open(cluster);
   HW_TRY(authority);
-  std::vector<Identity> holders{{cluster.config.run, Role::kOperator}};
-  for (const RegionConfig& region : cluster.config.regions) {
-    if (!region.removed) holders.push_back({cluster.config.run, Role::kHub, region.name});
-  }
-  for (const Identity& holder : holders) {
-    const Path file = cluster.credential(holder);
-    const auto held = ReadIdentity(file);
-    if (!held.ok() || !authority->tls.IsRevoked(*held)) continue;
-    HW_TRY(FileSystem::Real().Remove(file));
-    fmt::print("note: {} was revoked, and is issued anew\n", file.string());
-  }
+  for (const Identity& holder : holders) HW_TRY(Issue(cluster, *authority, holder));
   return {};
 }
 
 Status MakeMissingCredentials(const ClusterFolder& cluster) {
-  std::vector<Identity> missing;
-  for (const RegionConfig& region : cluster.config.regions) {
-    for (const Role role : {Role::kHub, Role::kSite}) {
-      const Identity holder{cluster.config.run, role, region.name};
-      if (!region.removed && !Exists(cluster.credential(holder))) missing.push_back(holder);
-    }
-  }
   // A second authority's credentials would not work with those of the first.
-  if (cluster.CredentialFiles().empty() && !Exists(cluster.authority())) {
-    HW_TRY(WriteNew(cluster.authority(), MakeAuthority(cluster.config.run)));
+  if (cluster.CredentialFiles().empty() && !Exists(cluster.authority()))
+    HW_TRY(WriteStart(cluster, MakeAuthority(cluster.config.run)));
+  return IssueMissing(cluster, HubsAndOperator(cluster));
+}
+
+Status StartOver(const ClusterFolder& cluster) {
+  const auto last = Authority::Open(cluster);
+  HW_TRY(last);
+  std::vector<Identity> holders = HubsAndOperator(cluster);
+  for (const Path& file : cluster.CredentialFiles()) {
+    const auto held = ReadIdentity(file);
+    if (held.ok() && !MayOperate(*held) && file == cluster.credential(*held) &&
+        !last->tls.IsRevoked(*held))
+      holders.push_back(*held);
   }
-  const Identity the_operator{cluster.config.run, Role::kOperator};
-  if (Exists(cluster.authority()) && !Exists(cluster.credential(the_operator))) {
-    missing.push_back(the_operator);
-  }
-  if (missing.empty()) return {};
+  HW_TRY(WriteStart(cluster, NextStart(last->pem, cluster.config.run, EarlierSites::kRefused)));
   const auto authority = Authority::Open(cluster);
   HW_TRY(authority);
-  for (const Identity& holder : missing) HW_TRY(Issue(cluster, *authority, holder));
+  for (const Identity& holder : holders) HW_TRY(Issue(cluster, *authority, holder));
   return {};
 }
 
@@ -422,11 +441,6 @@ Status RunRevoke(const Arguments& arguments) {
     deliveries = deliver();
     HW_TRY(deliveries);
   }
-  const auto shared = TlsContext::Load(cluster->credential({.region = holder->region}));
-  if (!arguments.site.empty() && !arguments.older && shared.ok() &&
-      authority->tls.Judge(shared->identity()).ok()) {
-    fmt::print("note: the region's shared credential still admits any other name; see --shared\n");
-  }
   return Report(*cluster, *deliveries, arguments);
 }
 
@@ -438,12 +452,6 @@ Result<TlsContext> JudgeIn(const ClusterFolder& cluster, const Path& any) {
   HW_TRY(judge);
   judge->KeepAllRevocations([](const std::string& /*text*/) { return Status(); });
   HW_TRY(AddRevocationsFrom(*judge, RevokedFile(cluster)));
-  // A hub's machine has only its own list, which may be damaged or of an earlier run.
-  for (RegionId region = 0; region < cluster.config.regions.size(); ++region) {
-    for (MachineId id = 0; id < cluster.config.regions[region].machines.size(); ++id) {
-      std::ignore = AddRevocationsFrom(*judge, cluster.revocations_copy(region, id));
-    }
-  }
   AdmitOnlyRegionsOf(cluster.config, *judge);
   return judge;
 }
@@ -496,7 +504,6 @@ void AddHolderOptions(const Command& command, Arguments& arguments) {
   command.Add("--region", &arguments.region, "The site's or the hub's region");
   command.Add("--site", &arguments.site, "The site of this name");
   command.Add("--hub", &arguments.hub, "The region's hub");
-  command.Add("--shared", &arguments.shared, "The one that any site of the region may use");
   command.Add("--reader", &arguments.reader,
               "The evaluator of this name, who may read and report figures");
   command.Add("--operator", &arguments.for_operator, "The operator's");

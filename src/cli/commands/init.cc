@@ -47,9 +47,6 @@ stripes = {stripes}  # K: machines that share a hub's work. See `headwater restr
 # `headwater promote` and `demote` change who votes, and leave this file alone.
 )";
 
-// As a value of TOML. A run that has an authority to itself needs none.
-std::string NewRunId() { return fmt::format(R"("{:016x}{:016x}")", RandomNonce(), RandomNonce()); }
-
 Result<std::string> ClusterText(const InitArguments& arguments) {
   if (arguments.regions.empty()) return std::string();
   const ClusterConfig defaults;
@@ -99,11 +96,12 @@ Result<ClusterFolder> Plan(const InitArguments& arguments, const std::string& te
 // `text` is the cluster file's, or empty if that is on the disk. It comes back with the digest.
 Result<std::string> KeepFirstWeights(const ClusterFolder& cluster, const Path& from,
                                      const std::string& text) {
-  if (cluster.AnyFormatted() || !cluster.config.backup.empty()) {
+  const bool has_begun = !cluster.CredentialFiles().empty() && !Exists(cluster.permit());
+  if (has_begun || !cluster.config.backup.empty()) {
     return Error{
         ErrorCode::kRefused,
         fmt::format("--from comes too late, as this run {}; start a new run in another folder",
-                    cluster.AnyFormatted() ? "has been formatted" : "starts from a backup")};
+                    has_begun ? "has begun" : "starts from a backup")};
   }
   const Result<FirstModel> model = FirstModel::Open(from);
   HW_TRY(model);
@@ -132,7 +130,6 @@ Result<std::string> ClusterTextAfter(const InitArguments& arguments, const Shelv
                                      const std::string& plain) {
   Result<std::string> text = WithKeysOf(backup->config, plain);
   text = WithTopKey(*text, "backup", fmt::format("{:?}", DigestOf(backup.record_file()).Hex()));
-  text = WithTopKey(*text, "id", NewRunId());
   if (!arguments.has_budget) text = WithBudgetsOf(backup->config, *text);
   if (!text.ok() || !earlier) return text;
   // Either of the folder and the backup may be the older one.
@@ -183,6 +180,13 @@ Status InitFromBackup(InitArguments arguments) {
   const Result<ShelvedBackup> backup = series->OpenNewest();
   if (!backup.ok()) return series->OfferOlder(backup.error());
   if (text->empty()) return KeepBackupAgain(*cluster, *backup);
+  const bool is_of_release_0_3 = (*backup)->record.ledger_size() == 0;
+  if (earlier && is_of_release_0_3) {
+    return Error{
+        ErrorCode::kRefused,
+        "a backup of 0.3.0 doesn't say who was revoked or quarantined, so no credential "
+        "can be carried over. Leave out --credentials-from, and `headwater issue` new ones"};
+  }
 
   text = ClusterTextAfter(arguments, *backup, earlier, *text);
   HW_TRY(text);
@@ -198,41 +202,31 @@ Status InitFromBackup(InitArguments arguments) {
         OtherSettings(WithVotesOf((*backup)->config, earlier->config), cluster->config);
     if (by_folder != others) NoteOtherSettings(by_folder, earlier->dir);
   }
-  if ((*backup)->record.ledger_size() == 0) {
+  if (is_of_release_0_3) {
     fmt::print(
-        "note: a backup of 0.3.0 has no quarantines. Set them again before the sites start\n");
-    if (earlier) {
-      fmt::print(
-          "note: it has no revocations either. If {} is an old copy, revoke again whoever was "
-          "revoked since\n",
-          earlier->dir.string());
-    }
+        "note: a backup of 0.3.0 has no quarantines. Issue no credential to a site that had one\n");
   }
   if (earlier) HW_TRY(TakeCredentials(*cluster, *earlier));
   HW_TRY(WriteNew(cluster->dir / kClusterFile, text, Readers::kAnyone));
   return MakeMissingCredentials(*cluster);
 }
 
-Status StartOver(const InitArguments& arguments) {
+Status InitAgain(const InitArguments& arguments) {
   if (arguments.describes_cluster || arguments.has_backup || !arguments.weights.empty())
     return Error{ErrorCode::kInvalid, "--again changes only the id, and takes no other option"};
   const auto cluster = ClusterFolder::Load(arguments.dir);
   HW_TRY(cluster);
-  const Path file = cluster->dir / kClusterFile;
-  const Result<std::string> text = ReadClusterText(file);
-  HW_TRY(text);
-  HW_TRY(WriteNew(file, WithTopKey(*text, "id", NewRunId()), Readers::kAsBefore));
+  HW_TRY(StartOver(*cluster));
   fmt::print(
-      "The run has a new id, in place of {}. Copy the file to every machine, spares too. Each then "
-      "refuses its disk from before.\n",
-      cluster->config.id.empty() ? "none" : cluster->config.id);
+      "The run has a new id. Give every machine, site and reader its new credential, start the "
+      "hubs on empty disks, and run `headwater begin`.\n");
   return {};
 }
 
 }  // namespace
 
 Status RunInit(const InitArguments& arguments) {
-  if (arguments.again) return StartOver(arguments);
+  if (arguments.again) return InitAgain(arguments);
   if (arguments.has_backup) return InitFromBackup(arguments);
   Result<std::string> text = ClusterText(arguments);
   HW_TRY(text);
@@ -279,7 +273,8 @@ void InitArguments::AddTo(const Command& command) {
           .Excludes(from);
   command
       .Add("--credentials-from", &credentials_from,
-           "Keep the name and the credentials of the earlier run in this folder")
+           "Keep the name of the earlier run in this folder, and its sites' and readers' "
+           "credentials")
       .ShowAs("DIR")
       .Needs(from_backup);
 }
@@ -289,8 +284,9 @@ void AddInit(CommandLine& line) {
       line.Add("init", RunInit, "Write a cluster file and any missing credentials",
                "my-run --region north=10.0.0.1 --region east=10.1.0.1 --region west=10.2.0.1");
   arguments.AddTo(command);
-  command.Add("--again", &arguments.again,
-              "Give the run in DIR a new id, to start it over. No disk from before is served then");
+  command.Add(
+      "--again", &arguments.again,
+      "Give the run in DIR a new id, to start it over. Its disks and credentials are then void");
 }
 
 }  // namespace headwater

@@ -311,10 +311,6 @@ Result<std::optional<Version>> WriteDisks(const ClusterFolder& cluster, RegionId
                                           const Path& folder) {
   DiskOwner owner = old.head().owner;
   owner.stripes = cluster.config.stripes;
-  for (const auto* stores : {&old.stripes, &old.replaced}) {
-    for (const FoundStore& store : *stores)
-      owner.origin.restarts = std::max(owner.origin.restarts, store.restarts);
-  }
   NewHub hub(old.ledger);
   for (owner.stripe = 0; owner.stripe < owner.stripes; ++owner.stripe) {
     const Path disk = folder / cluster.MachineName(region, owner.stripe);

@@ -1,4 +1,4 @@
-// `headwater format` and `headwater serve`.
+// `headwater serve`.
 #include <fmt/format.h>
 #include <malloc.h>
 #include <pthread.h>
@@ -25,10 +25,20 @@
 #include "hub/hub.h"
 #include "hub/machine_memory.h"
 #include "models/first_model.h"
-#include "store/store.h"
 
 namespace headwater {
 namespace {
+
+struct MachineArguments {
+  std::string dir;
+  std::string region;
+  std::optional<std::uint32_t> stripe;
+  std::string data;
+  std::optional<std::uint32_t> spare;
+  std::string runtime;
+  double stop_s = 0;
+  bool has_stop_s = false;
+};
 
 // A hub whose disk hangs never finishes stopping. A kill at any moment is safe.
 constexpr unsigned kStopLimitS = 10;
@@ -54,7 +64,7 @@ Result<Path> DefaultRuntimeFolder(const std::string& run, const Path& data) {
 }
 
 Result<TlsContext> LoadHubCredential(const ClusterFolder& cluster, RegionId self) {
-  const Path path = cluster.credential(Role::kHub, self);
+  const Path path = cluster.hub_credential(self);
   if (!Exists(path)) {
     return Error{ErrorCode::kNotFound,
                  fmt::format("{} is missing; check --region, or copy that file from where "
@@ -178,8 +188,6 @@ Result<HubOptions> OptionsFor(const MachineArguments& arguments) {
   }
   const auto first_model = FindFirstModel(*cluster);
   HW_TRY(first_model);
-  const auto formats = cluster->Formats(*self, *machine);
-  HW_TRY(formats);
   return HubOptions{
       .config = cluster->config,
       .live = std::make_shared<LiveConfig>(cluster->config, *self, cluster->dir / kClusterFile),
@@ -188,8 +196,6 @@ Result<HubOptions> OptionsFor(const MachineArguments& arguments) {
       .tls = tls->InBranch(cluster->config.branch()),
       .data_dir = data,
       .runtime_dir = *runtime,
-      .history_mark = cluster->history_mark(*self, *machine),
-      .restarts = std::max<std::uint64_t>(*formats, 1) - 1,
       .first_weights = cluster->config.backup.empty() ? WeightsOf(*first_model, cluster->config)
                                                       : FindFirstBackup(*cluster),
       .fits = std::bind_front(MayBegin, *first_model, cluster->config),
@@ -254,53 +260,6 @@ Status Leave(Hub& hub, const ClusterConfig& config, const Signals& signals,
   }
 }
 
-}  // namespace
-
-Status RunFormat(const MachineArguments& arguments) {
-  const auto cluster = ClusterFolder::Load(arguments.dir);
-  HW_TRY(cluster);
-  const auto self = cluster->Find(arguments.region);
-  HW_TRY(self);
-  const auto machine = FindMachine(*cluster, *self, arguments);
-  HW_TRY(machine);
-  for (const RegionConfig& region : cluster->config.regions) {
-    if (!region.removed || !region.replica) continue;
-    return Error{ErrorCode::kRefused,
-                 fmt::format("a run can't begin with the removed region {:?} as a voter. After a "
-                             "lost disk, just run `headwater serve`. To start over, first set "
-                             "`replica` in the cluster file to say who votes",
-                             region.name)};
-  }
-  const Path mark = cluster->format_mark(*self, *machine);
-  const auto formats = cluster->Formats(*self, *machine);
-  HW_TRY(formats);
-  if (Exists(mark) && !arguments.again) {
-    return Error{
-        ErrorCode::kRefused,
-        fmt::format("{}region {:?} was formatted before. After a lost disk, just run "
-                    "`headwater serve`: the hub recovers from the others. Pass --again "
-                    "only if every hub's disk is gone and the run starts over",
-                    cluster->config.stripes == 1 ? "" : fmt::format("stripe {} of ", *machine),
-                    arguments.region)};
-  }
-  if (const Path file = cluster->dir / kFirstWeightsFile;
-      cluster->config.first_weights.empty() && Exists(file)) {
-    return Error{ErrorCode::kRefused,
-                 fmt::format("the cluster file has no first_weights, so {} must be an earlier "
-                             "run's. Move it away, or start from it with `headwater init --from`",
-                             file.string())};
-  }
-  const Path data = cluster->data(*self, *machine, arguments.data);
-  HW_TRY(MakeFolders(FileSystem::Real(), mark.parent_path()));
-  const DiskOrigin origin{.restarts = *formats};
-  HW_TRY(Store::Format(data, DiskOwner::Of(cluster->config, *self, *machine, origin)));
-  HW_TRY(cluster->NoteFormat(*self, *machine, data));
-  fmt::print("formatted {}\n", data.string());
-  return {};
-}
-
-namespace {
-
 Status Serve(const MachineArguments& arguments, const Signals& stop) {
   auto options = OptionsFor(arguments);
   HW_TRY(options);
@@ -319,8 +278,7 @@ Status Serve(const MachineArguments& arguments, const Signals& stop) {
 
   HW_TRY(CheckKnownRegions(options->data_dir, options->config));
   CredentialKeeper keeper(options->tls, options->live, options->self, options->machine,
-                          options->data_dir,
-                          cluster.revocations_copy(options->self, options->machine));
+                          options->data_dir);
   std::once_flag once;
   Status outcome;
   std::atomic<bool> failed = false;
@@ -377,30 +335,17 @@ Status RunServe(const MachineArguments& arguments) {
   return outcome;
 }
 
-// Returns --stripe.
-Option AddMachineOptions(const Command& command, MachineArguments& arguments) {
-  command.AddFolder(arguments.dir);
-  command.Add("--region", &arguments.region, "The hub's region").Required();
-  command.Add("--data", &arguments.data, "The machine's disk. The default is in DIR/data");
-  return command.Add("--stripe", &arguments.stripe,
-                     "The machine that begins with this stripe. The default is 0");
-}
-
 }  // namespace
-
-void AddFormat(CommandLine& line) {
-  auto [command, arguments] = line.Add(
-      "format", RunFormat, "Prepare a hub's disk, once, for a new run", "my-run --region north");
-  AddMachineOptions(command, arguments);
-  command.Add("--again", &arguments.again,
-              "Start over after every hub's disk was deleted. Not for one lost disk");
-}
 
 void AddServe(CommandLine& line) {
   auto [command, arguments] =
       line.Add("serve", RunServe, "Run one machine of a region's hub until it is stopped",
                "my-run --region north");
-  const Option stripe = AddMachineOptions(command, arguments);
+  command.AddFolder(arguments.dir);
+  command.Add("--region", &arguments.region, "The hub's region").Required();
+  command.Add("--data", &arguments.data, "The machine's disk. The default is in DIR/data");
+  const Option stripe = command.Add("--stripe", &arguments.stripe,
+                                    "The machine that begins with this stripe. The default is 0");
   command.Add("--spare", &arguments.spare, "Stand by, as the region's spare number I, or 0")
       .ShowAs("[I]")
       .AloneMeans("0")

@@ -10,6 +10,7 @@
 #include "base/layout.h"
 #include "base/try.h"
 #include "cli/commands/commands.h"
+#include "cli/commands/credentials.h"
 #include "cli/serving/signals.h"
 #include "folder/cluster_folder.h"
 
@@ -17,6 +18,8 @@ namespace headwater {
 namespace {
 
 using namespace std::chrono_literals;
+
+constexpr int kSitesOfARegion = 4;
 
 // The words that tell `headwater serve` which machine it is.
 std::vector<std::string> ServeOptions(const ClusterConfig& config, RegionId region,
@@ -72,6 +75,16 @@ class Hubs {
   std::map<pid_t, std::vector<std::string>> running_;
 };
 
+// Those that get a credential without being asked for.
+std::vector<Identity> SitesOf(const ClusterConfig& config) {
+  std::vector<Identity> sites;
+  for (const RegionConfig& region : config.regions) {
+    for (int number = 1; number <= kSitesOfARegion && !region.removed; ++number)
+      sites.push_back({config.run, Role::kSite, region.name, fmt::format("site-{}", number)});
+  }
+  return sites;
+}
+
 Result<ClusterFolder> Prepare(InitArguments arguments) {
   if (arguments.regions.empty() && !Exists(Path(arguments.dir) / kClusterFile)) {
     arguments.regions = {"north", "east", "west"};
@@ -79,13 +92,9 @@ Result<ClusterFolder> Prepare(InitArguments arguments) {
   HW_TRY(RunInit(arguments));
   auto cluster = ClusterFolder::Load(arguments.dir);
   HW_TRY(cluster);
-  // Once any hub has been formatted, an empty disk may be a lost one.
-  if (cluster->AnyFormatted()) return cluster;
-  for (const RegionConfig& region : cluster->config.regions) {
-    for (MachineId stripe = 0; stripe < cluster->config.stripes && !region.removed; ++stripe) {
-      HW_TRY(RunFormat({.dir = arguments.dir, .region = region.name, .stripe = stripe}));
-    }
-  }
+  if (Exists(cluster->permit())) HW_TRY(BeginOffline(*cluster));
+  // A folder without the authority can only be served.
+  if (Exists(cluster->authority())) HW_TRY(IssueMissing(*cluster, SitesOf(cluster->config)));
   return cluster;
 }
 
@@ -113,15 +122,18 @@ bool AllListen(const ClusterFolder& cluster, const Pids& pids) {
 }
 
 void PrintHowToJoin(const ClusterFolder& cluster, const Pids& pids) {
-  fmt::print("\nRun {} is up. A site joins with its region's address and credentials:\n\n",
+  fmt::print("\nRun {} is up. A site joins with its region's address and a credential:\n\n",
              cluster.config.run);
   for (const auto& [id, started] : pids) {
-    fmt::print("  {:<12} {:<21} {}  (hub pid {})\n", cluster.config.regions[id].name,
-               cluster.SiteAddresses(id), cluster.credential(Role::kSite, id).string(),
+    const std::string& region = cluster.config.regions[id].name;
+    fmt::print("  {:<12} {:<21} {}  (hub pid {})\n", region, cluster.SiteAddresses(id),
+               cluster.credential({.region = region, .name = "site-1"}).string(),
                fmt::join(started, ", "));
   }
-  fmt::print("\nWatch it with `headwater status {} --watch`. Ctrl-C stops it.\n",
-             cluster.dir.string());
+  fmt::print(
+      "\nEach site needs its own: take site-2.pem to site-{}.pem, or `headwater issue` more.\n"
+      "Watch it with `headwater status {} --watch`. Ctrl-C stops it.\n",
+      kSitesOfARegion, cluster.dir.string());
 }
 
 Status RunUp(const InitArguments& arguments) {

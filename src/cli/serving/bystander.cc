@@ -11,7 +11,7 @@ void AnswerRollCall(const HubOptions& options, const Signals& stop) {
   // It stands back for longer than this, and would then be willing.
   const Instant end = Clock::now() + (Placement::kDiskPatience - 2) * options.config.takeover;
   const auto peers = Peers::Start(options.config, options.live, options.self, options.machine,
-                                  options.tls, std::nullopt, 0, /*stands_back=*/true);
+                                  options.tls, std::nullopt, /*stands_back=*/true);
   if (!peers.ok()) return;
   proto::MachineFiles files = FilesOf(options.config, "", options.tls.health());
   files.set_holds_run(false);

@@ -17,7 +17,9 @@ Error Broken(std::string what) { return {ErrorCode::kCorrupt, "the hub sent " + 
 }  // namespace
 
 Session::Session(proto::Hello hello, std::optional<Version> newest_seen, std::uint64_t lineage)
-    : hello_(std::move(hello)), saved_lineage_(lineage), newest_(newest_seen) {
+    : hello_(std::move(hello)),
+      saved_lineage_(newest_seen ? std::optional(lineage) : std::nullopt),
+      newest_(newest_seen) {
   for (const proto::TensorSpec& tensor : hello_.model().tensors()) {
     if (!tensor.fingerprint().empty()) own_constants_.insert(tensor.name());
   }
@@ -124,10 +126,12 @@ Status Session::CheckModel(const proto::Model& model) const {
   const Version version = FromProto(model.label().version());
   // A run from a backup has had it forget its version, as that run can't know the old one's.
   const std::uint64_t lineage = model.label().progress().lineage();
-  if (!newest_ && saved_lineage_ != 0 && lineage != 0 && lineage != saved_lineage_) {
+  if (!newest_ && saved_lineage_.value_or(lineage) != lineage) {
     return Error{ErrorCode::kRefused,
-                 "this site's checkpoint is from another run, and not from the one whose backup "
-                 "began this run; load the right checkpoint, or join without a saved state"};
+                 "this site's checkpoint is from another run than the one whose backup began this "
+                 "run, or it can't be proved to be of that one, since 0.3.0 saved the checkpoint "
+                 "or the backup; "
+                 "load the right checkpoint, or join without a saved state"};
   }
   if (newest_ && version.number <= newest_->number && version != *newest_) {
     return Broken(fmt::format("version {} ({}), but this site has seen version {} ({})",

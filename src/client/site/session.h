@@ -130,7 +130,7 @@ class Session {
 
   proto::Hello hello_;
   std::set<std::string> own_constants_;
-  std::uint64_t saved_lineage_;  // As in SiteOptions.
+  std::optional<std::uint64_t> saved_lineage_;  // As in SiteOptions, if it has a checkpoint.
   std::optional<Version> newest_;
   std::optional<proto::ModelLabel> held_;
   proto::Judged furthest_;  // The verdict that came with the newest version.

@@ -487,11 +487,6 @@ Result<std::unique_ptr<TrainingSite>> Dial(SiteOptions options, std::vector<Tens
   if (!addresses.ok()) return addresses.error();
 
   if (options.name.empty()) options.name = tls->identity().name;
-  if (options.name.empty() && options.ranks > 1) {
-    return Error{ErrorCode::kInvalid, "a site of several ranks needs a name, the same for all"};
-  }
-  if (options.name.empty()) options.name = fmt::format("{}-{}", asio::ip::host_name(), ::getpid());
-  tls->GoBy(options.name);
 
   std::unique_ptr<Arithmetic> arithmetic =
       device == nullptr ? std::make_unique<HostArithmetic>(std::move(*tensors))

@@ -7,6 +7,7 @@
 #include "headwater/reader.h"
 #include "ledger/drains.h"
 #include "ledger/orders.h"
+#include "net/revocations.h"
 
 namespace headwater {
 namespace {
@@ -91,6 +92,7 @@ bool Contributor::Advance(bool has_leader, const std::optional<Version>& exact,
     if (adoption_) FinishAdoption(*std::exchange(adoption_, std::nullopt), *result);
     if (sealing_) FinishSeal(*std::exchange(sealing_, std::nullopt), *result);
   }
+  DropRevokedWork();
   situation_.open_base = region_.view().open_base;
   if (!holding_since_ && (adoption_is_due() || seal_is_due())) {
     holding_since_ = context_.now();
@@ -169,6 +171,24 @@ void Contributor::FinishAdoption(const Adoption& adoption, const proto::TaskResu
   context_.log.warn("dropped its work from version {}, and goes on from {}", adoption.dropped->base,
                     adoption.target.version.number);
   Withdraw(*adoption.dropped, adoption.cause);
+}
+
+void Contributor::SetRevocations(const std::shared_ptr<const Revocations>& revocations,
+                                 std::uint64_t recorded) {
+  recorded_revocations_ = recorded;
+  if (std::exchange(run_.revocations, revocations) != revocations) TellRegion();
+}
+
+// Nothing can take one site's work out of a delta, or out of the model that the others have trained
+// from since.
+void Contributor::DropRevokedWork() {
+  if (incarnation() == 0 || !run_.revocations || run_.revocations->size() == 0) return;
+  const RegionView region = region_.view();
+  const std::set<std::uint64_t>& revoked = region.revoked.certain;
+  if (revoked.empty()) return;
+  const bool is_open = region.open_base && *revoked.rbegin() > outbox_.newest_sequence();
+  if (outbox_.WithdrawFrom(revoked, proto::Judgement::REVOKED) || is_open)
+    adopter_.StartAnew(proto::Judgement::REVOKED);
 }
 
 void Contributor::BeginSeal() {
@@ -254,7 +274,10 @@ void Contributor::Describe(proto::Report& report) const {
   }
   if (region.demand) *report.mutable_demand() = *region.demand;
   for (const proto::DeltaHeader& delta : outbox_.unjudged()) {
-    if (report.deltas_size() < kMostReported) *report.add_deltas() = delta;
+    if (report.deltas_size() == kMostReported) break;
+    proto::DeltaHeader& header = *report.add_deltas() = delta;
+    if (!region.revoked.suspected.contains(delta.id().sequence()))
+      header.set_cleared_of(recorded_revocations_);
   }
 }
 

@@ -37,6 +37,9 @@ class Contributor {
   void OnStranger();
   [[nodiscard]] const Divergence& divergence() const { return divergence_; }
 
+  // They include the ledger's first `recorded`.
+  void SetRevocations(const std::shared_ptr<const Revocations>& revocations,
+                      std::uint64_t recorded);
   void SetJoiningPoint(const JoiningPoint& point) { run_.joining = point; }
   [[nodiscard]] bool foresees_outage() const { return sealer_.ForeseesOutage(); }
   void SetOutageConfirmed(bool confirmed) { situation_.outage_confirmed = confirmed; }
@@ -73,6 +76,7 @@ class Contributor {
   [[nodiscard]] bool more_to_seal() const;
   void BeginAdoption(const Candidate& candidate);
   void FinishAdoption(const Adoption& adoption, const proto::TaskResult& result);
+  void DropRevokedWork();
   void BeginSeal();
   void FinishSeal(const Sealing& sealing, const proto::TaskResult& result);
   void Withdraw(const ClosedDelta& work, proto::Judgement::Cause cause);
@@ -101,6 +105,7 @@ class Contributor {
   Instant working_until_;
   std::optional<VersionNumber> wants_closed_;  // As in proto::Report.
   Divergence divergence_;
+  std::uint64_t recorded_revocations_ = 0;
 };
 
 }  // namespace headwater

@@ -48,8 +48,7 @@ Head::Head(const ClusterConfig& config, const HeadOptions& options, const HeadPo
       reports_(config.stripes),
       needed_(context_, orders_, reports_),
       lockstep_(config.stripes, options.journal.shown),
-      serving_(context_, agreement_, ports.journal, lockstep_, tenancy_, options.journal.shown,
-               options.last_origin),
+      serving_(context_, agreement_, ports.journal, lockstep_, tenancy_, options.journal.shown),
       leading_(context_, agreement_, lockstep_, agenda_, std::bind_front(&Head::SendAgenda, this),
                ports.unix_time_s),
       applied_at_(context_.now()) {
@@ -176,6 +175,8 @@ void Head::Advance() {
   attendance_.Advance(complete, context_.ledger.version().value_or(0), context_.now());
   agreement_.OnTick(context_.now());
   LogDamage();
+  revocations_.FollowLedger();
+  contributor_->SetRevocations(revocations_.all(), revocations_.recorded());
   FollowDrain();
   if (Informed()) {
     ConfirmAfterGap();
@@ -404,6 +405,7 @@ proto::Report Head::MakeReport() {
   report.set_nonce(nonce_);
   report.set_ballot(agenda_.ballot());
   report.set_revision(agenda_.revision());
+  revocations_.Describe(report);
   // A hub that lacks a stripe or loads its model would otherwise seem far behind, and get no
   // slices.
   if (const std::optional<Version>& held = applied() ? applied() : serving_.shown())
@@ -488,8 +490,8 @@ std::string Head::Estrangement() const {
   for (const RegionId region : agreement_.strangers())
     names.push_back(config_.regions[region].name);
   return fmt::format(
-      "its ledger is of another history than that of {}: one side is from before the run was "
-      "started over, or before disks were put back from a backup",
+      "its ledger is of another history than that of {}: one side is from before disks were put "
+      "back from a backup",
       fmt::join(names, ", "));
 }
 
@@ -507,15 +509,7 @@ bool Head::lacks_region() const {
 
 std::string Head::Obstacle() const {
   if (!agreement_.leader() && !agreement_.strangers().empty()) return Estrangement();
-  if (serving_.of_other_history()) {
-    return "its disk is of another history than this machine last served, as from before the run "
-           "was started over. So it shows nothing until it hears a leader";
-  }
   if (std::string reason = agreement_.waiting_for(); !reason.empty()) {
-    if (serving_.lacks_witness()) {
-      reason +=
-          ". New sites wait too, as nothing but its disk says which start of the run it is of";
-    }
     if (agreement_.leader() || !agreement_.may_be_vouched_for()) return reason;
     return fmt::format(
         "{}. If you are sure that its disk is no backup or snapshot{}, run `headwater vouch DIR "

@@ -11,6 +11,7 @@
 #include "global/head/contributor.h"
 #include "global/head/departure.h"
 #include "global/head/history_desk.h"
+#include "global/head/known_revocations.h"
 #include "global/head/leading.h"
 #include "global/head/lockstep.h"
 #include "global/head/needed_payloads.h"
@@ -51,7 +52,6 @@ struct HeadOptions {
   std::uint64_t nonce = 0;  // Random, and not zero.
   JournalContents journal;
   std::optional<MachineId> machine;  // As in AgreementConfig.
-  std::uint64_t last_origin = 0;     // As in Serving.
 };
 
 class Head : private AgreementHost {
@@ -91,6 +91,11 @@ class Head : private AgreementHost {
   [[nodiscard]] bool closing_is_due() const { return agenda_.closing() || !HasLeadersAgenda(); }
   // Whether the ledger has a region that its cluster file lacks. It may then get no agendas.
   [[nodiscard]] bool lacks_region() const;
+  // The machine's whole list, as in net/revocations.h.
+  void OnRevocations(const std::string& list) {
+    revocations_.Hear(list);
+    awake_ = true;
+  }
   // As Agreement::Vouch.
   Status Vouch();
   Result<bool> BeginRun() { return agreement_.BeginRun(); }
@@ -226,6 +231,7 @@ class Head : private AgreementHost {
   HistoryDesk history_{context_, reports_};
   OrderDesk desk_{context_, history_};
   Lockstep lockstep_;
+  KnownRevocations revocations_{context_.ledger};
   std::unique_ptr<Contributor> contributor_;
   std::unique_ptr<SiteClaims> claims_;
   Serving serving_;

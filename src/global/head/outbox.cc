@@ -48,6 +48,18 @@ std::optional<proto::DeltaHeader> Outbox::Judge(const proto::Judgement& judgemen
   return header;
 }
 
+bool Outbox::WithdrawFrom(const std::set<std::uint64_t>& sequences, proto::Judgement::Cause cause) {
+  bool found = false;
+  for (proto::DeltaHeader& delta : unjudged_) {
+    if (delta.withdrawn()) continue;
+    found = found || sequences.contains(delta.id().sequence());
+    if (!found) continue;
+    delta.set_withdrawn(true);
+    delta.set_cause(cause);
+  }
+  return found;
+}
+
 Outbox::Settled Outbox::Settle(VersionNumber version, bool anew) {
   float kept = 1;
   while (!settled_by_.empty() && settled_by_.begin()->first <= version) {

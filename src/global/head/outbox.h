@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/ids.h"
 #include "proto/global.pb.h"
@@ -23,6 +24,9 @@ class Outbox {
   proto::DeltaHeader& Add(const DeltaId& id, const ClosedDelta& work);
   // Takes out the delta that this verdict is for, if it is here. The ledger is at `version`.
   std::optional<proto::DeltaHeader> Judge(const proto::Judgement& judgement, VersionNumber version);
+  // Withdraws the first of these deltas that still stands, and all after it. Returns whether there
+  // was one.
+  bool WithdrawFrom(const std::set<std::uint64_t>& sequences, proto::Judgement::Cause cause);
   // The last sequence that a region on `version` no longer adds to its model. A model that starts
   // `anew` holds none of the old one's work.
   Settled Settle(VersionNumber version, bool anew);
@@ -30,6 +34,7 @@ class Outbox {
   // Oldest first.
   [[nodiscard]] const std::deque<proto::DeltaHeader>& unjudged() const { return unjudged_; }
   [[nodiscard]] bool empty() const { return unjudged_.empty(); }
+  [[nodiscard]] std::uint64_t newest_sequence() const { return newest_sequence_; }
 
  private:
   std::deque<proto::DeltaHeader> unjudged_;

@@ -43,9 +43,7 @@ bool Serving::caught_up() const {
 }
 
 void Serving::NoteLeader() {
-  if (!agreement_.leader()) return;
-  led_at_ = context_.now();
-  last_origin_ = 0;
+  if (agreement_.leader()) led_at_ = context_.now();
 }
 
 void Serving::Advance() {
@@ -66,15 +64,9 @@ void Serving::Advance() {
 
 bool Serving::leaderless() const { return context_.now() >= led_at_ + kLeaderWait; }
 
-bool Serving::of_other_history() const {
-  const std::uint64_t origin = context_.ledger.origin().low;
-  return origin != 0 && last_origin_ != 0 && last_origin_ != kUnnoted && origin != last_origin_;
-}
-
-// A disk may be current, and yet be from before the run was started over.
+// A disk may be current, and yet of another history, if the others' were put back from a backup.
 bool Serving::belongs() const {
-  return agreement_.leader() ||
-         (leaderless() && agreement_.strangers().empty() && !of_other_history());
+  return agreement_.leader() || (leaderless() && agreement_.strangers().empty());
 }
 
 std::optional<Version> Serving::on_disk() const {
@@ -90,9 +82,6 @@ std::optional<Version> Serving::OfferToRegion(const SiteClaims& claims) {
   if (!lockstep_.level() || !tenancy_.may_show()) return std::nullopt;
   if (served_) return serves_applied() ? served_ : std::nullopt;
   if (!on_disk()) return std::nullopt;
-  // The disk may be from before the run was started over. A site that has seen it says otherwise.
-  lacks_witness_ = last_origin_ == kUnnoted && !shown_ && !claims.any_is_ours();
-  if (lacks_witness_) return std::nullopt;
   const Version& version = lockstep_.applied().value();
   if (!claims.AllWithin(version.number) || version.number < offered_ ||
       (shown_ && version.number < shown_->number)) {

@@ -15,20 +15,14 @@ namespace headwater {
 
 class Serving {
  public:
-  // As `last_origin`, of a machine that has no note of what it served.
-  static constexpr std::uint64_t kUnnoted = UINT64_MAX;
-
   // `shown` is the newest version that the disk says an earlier process showed.
-  // `last_origin` names the history that the machine last served, on any disk, or is zero.
   Serving(const HeadContext& context, Agreement& agreement, Journal& journal,
-          const Lockstep& lockstep, const Tenancy& tenancy, std::optional<Version> shown,
-          std::uint64_t last_origin)
+          const Lockstep& lockstep, const Tenancy& tenancy, std::optional<Version> shown)
       : context_(context),
         agreement_(agreement),
         journal_(journal),
         lockstep_(lockstep),
         tenancy_(tenancy),
-        last_origin_(last_origin),
         shown_(shown),
         led_at_(context.now()) {}
 
@@ -64,10 +58,6 @@ class Serving {
   [[nodiscard]] bool caught_up() const;
   // For longer than it takes to find one.
   [[nodiscard]] bool leaderless() const;
-  // Whether only a leader can show that its disk is of this run.
-  [[nodiscard]] bool of_other_history() const;
-  // Whether new sites wait, since nothing but a disk that may be old names the history.
-  [[nodiscard]] bool lacks_witness() const { return lacks_witness_ && !agreement_.leader(); }
 
  private:
   [[nodiscard]] bool belongs() const;
@@ -78,8 +68,6 @@ class Serving {
   const Lockstep& lockstep_;
   const Tenancy& tenancy_;
 
-  std::uint64_t last_origin_;  // Until it hears a leader.
-  bool lacks_witness_ = false;
   std::optional<Version> shown_;
   std::optional<VersionNumber> must_reach_;  // The most that any process here may have shown.
   std::optional<Version> served_;

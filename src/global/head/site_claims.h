@@ -24,7 +24,6 @@ class SiteClaims {
   [[nodiscard]] bool AllWithin(VersionNumber version) const {
     return newest_ <= version && region_.view().unvouched.empty();
   }
-  [[nodiscard]] bool any_is_ours() const { return newest_ > 0; }
   [[nodiscard]] const JoiningPoint& joining_point() const { return joining_point_; }
 
  private:

@@ -68,6 +68,7 @@ Coordinator::Effects Coordinator::Advance(bool can_propose, Instant now) {
   if (const auto& standings = ledger_.tip().standings; !standings.empty())
     roster_.SetGranted(standings.rbegin()->first + 1);
   roster_.SetTime(now);
+  MindRevocations();
   if (can_propose && restore_ == RestoreStage::kProposed) {
     restore_ = RestoreStage::kNone;
     ++revision_;
@@ -119,7 +120,7 @@ const proto::DeltaHeader* Coordinator::NextDelta(RegionId region) const {
   if (roster_.report(region).nonce() != standing.nonce) return nullptr;
   const DeltaId next{region, standing.incarnation, standing.judged + DeltasInCuts(region) + 1};
   for (const proto::DeltaHeader& delta : roster_.report(region).deltas()) {
-    if (FromProto(delta.id()) != next || delta.lacks_tally()) continue;
+    if (FromProto(delta.id()) != next || delta.lacks_tally() || !IsCleared(delta)) continue;
     return CauseToRefuse(delta, ledger_, next_version() - 1, config_.max_staleness) ? nullptr
                                                                                     : &delta;
   }
@@ -187,6 +188,29 @@ void Coordinator::AbandonFrom(const std::deque<OpenCut>::iterator& first, Region
   cuts_.erase(first, cuts_.end());
   policy_.OnAbandoned();
   ++revision_;
+}
+
+// A hub that was cut off may have taken a revoked site's work, and only that hub knows whose
+// credential its work came with. So no cut holds a delta until its hub has every revocation that
+// this leader has heard of, which the ledger brings it.
+bool Coordinator::IsCleared(const proto::DeltaHeader& delta) const {
+  return unrecorded_.empty() && delta.cleared_of() >= ledger_.revocations().size();
+}
+
+void Coordinator::MindRevocations() {
+  unrecorded_.clear();
+  for (const RegionId region : roster_.heard_regions()) {
+    for (const std::string& line : roster_.report(region).revocations()) {
+      if (std::ranges::count(ledger_.revocations(), line) == 0) unrecorded_.insert(line);
+    }
+  }
+  for (auto cut = cuts_.begin(); cut != cuts_.end(); ++cut) {
+    for (const proto::DeltaHeader& delta : cut->deltas()) {
+      if (!cut->cut().proposed() && !IsCleared(delta))
+        return AbandonFrom(cut, delta.id().region(),
+                           "has yet to check its work against a revocation");
+    }
+  }
 }
 
 void Coordinator::WatchCuts(Instant now) {
@@ -460,6 +484,7 @@ std::optional<proto::Manifest> Coordinator::NextManifest(Instant now) {
     AddConstants(roster_.report(region), ledger_, manifest);
   AddQuarantines(roster_, ledger_, manifest);
   AddDrains(roster_, ledger_, manifest);
+  manifest.mutable_revocations()->Add(unrecorded_.begin(), unrecorded_.end());
   // While a cut is open, these wait for its manifest, so as not to hold that up.
   if (manifest.ByteSizeLong() > 0 || cuts_.empty()) {
     historian_.Amend(manifest);

@@ -9,6 +9,8 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -90,6 +92,8 @@ class Coordinator {
   void AbandonCutsThatNeed(RegionId region, const std::string& why);
   void AbandonFrom(const std::deque<OpenCut>::iterator& first, RegionId region,
                    const std::string& why);
+  [[nodiscard]] bool IsCleared(const proto::DeltaHeader& delta) const;
+  void MindRevocations();
   void WatchCuts(Instant now);
   void ListLateDeltas();
   void MindClosing(Instant now);
@@ -128,6 +132,7 @@ class Coordinator {
 
   std::deque<OpenCut> cuts_;  // For the next versions, in order.
   std::uint64_t last_serial_ = 0;
+  std::set<std::string> unrecorded_;  // Revocations that hubs report, and the ledger lacks.
   std::vector<DeltaId> late_;
   double step_bytes_per_bit_ = 0;
   proto::Drift drift_;

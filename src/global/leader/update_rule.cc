@@ -120,6 +120,11 @@ struct PayOut {
 std::optional<PayOut> PayOutFor(const ClusterConfig& config, const proto::OuterRule& last,
                                 const proto::OuterRule& wanted) {
   const double gain = GainOf(last);
+  // Release 0.3 looked less far, and a longer look must wait until M has none of that time's work.
+  if (SightAfter(last) == Sight::kNextStep && HasSight(wanted, Sight::kEachStepOnce) &&
+      !HasSight(wanted, Sight::kNextStep)) {
+    return PayOut{std::min(gain, 1.0), 0};
+  }
   if (config.outer_momentum) {
     if (*config.outer_momentum == last.momentum()) return std::nullopt;
     return PayOut{std::min(gain, GainOf(wanted)), *config.outer_momentum};

@@ -52,42 +52,34 @@ Duration TimeForSwap(const ClusterConfig& config, RegionId region) {
   return std::min(kSwapGap, FromSeconds(kSwapBits / (kSwapShare * bits_per_s)));
 }
 
-// A second copy that can't be made is done without, as where DIR is read-only. One that is out of
-// date would later pass for whole.
-Status Save(const Path& first, const Path& second, const std::string& text) {
-  HW_TRY(WriteKeptText(first, text));
-  NoteExpected(FileSystem::Real(), first);
-  Status copied = WriteKeptText(second, text);
-  if (copied.ok() || Exists(second)) return copied;
-  spdlog::warn("the revocations have no second copy: {}", copied.error().message);
+Status Save(const Path& file, const std::string& text) {
+  HW_TRY(WriteKeptText(file, text));
+  NoteExpected(FileSystem::Real(), file);
   return {};
 }
 
 }  // namespace
 
 CredentialKeeper::CredentialKeeper(TlsContext tls, std::shared_ptr<const LiveConfig> live,
-                                   RegionId region, MachineId machine, Path data_dir,
-                                   const Path& second_copy)
+                                   RegionId region, MachineId machine, Path data_dir)
     : tls_(std::move(tls)),
       live_(std::move(live)),
       region_(region),
       machine_(machine),
       data_dir_(std::move(data_dir)),
       last_(tls_.health()) {
-  const Path first_copy = data_dir_ / kRevokedFile;
+  const Path file = data_dir_ / kRevokedFile;
   tls_.DoubtRevocations("it is starting");
-  tls_.KeepAllRevocations(std::bind_front(Save, first_copy, second_copy));
-  bool sound = false;
-  for (const Path& file : {second_copy, first_copy}) {
-    if (!ReadKeptText(file)) continue;
-    const Status loaded = Load(file);
-    // A whole copy that another authority signed is left from an earlier run on this machine.
-    if (file == second_copy && !loaded.ok() && loaded.error().code == ErrorCode::kInvalid) continue;
-    sound = sound || loaded.ok();
-    if (!loaded.ok()) Warn(damage_ = loaded.error().message);
+  tls_.KeepAllRevocations(std::bind_front(Save, file));
+  const std::optional<KeptText> kept = ReadKeptText(file);
+  if (kept) {
+    const Status added = tls_.AddRevocations(kept->text);
+    damage_ = kept->damage;
+    if (damage_.empty() && !added.ok())
+      damage_ = fmt::format("{}: {}", file.string(), added.error().message);
   }
-  if (sound) damage_.clear();
   if (!damage_.empty()) {
+    Warn(damage_);
     tls_.DoubtRevocations(
         fmt::format("it admits no site and takes no command, as its list of revocations is damaged "
                     "({}). It mends that once every "
@@ -95,8 +87,7 @@ CredentialKeeper::CredentialKeeper(TlsContext tls, std::shared_ptr<const LiveCon
                     damage_));
   }
   // It may stand in for one that confirmed a revocation, and has nothing to serve by itself.
-  is_new_ = !sound && damage_.empty() && !Exists(data_dir_ / kLedgerFile) &&
-            !Exists(data_dir_ / kClaimFile);
+  is_new_ = !kept && !Exists(data_dir_ / kLedgerFile) && !Exists(data_dir_ / kClaimFile);
   if (is_new_) {
     tls_.DoubtRevocations("its disk is new, and no other machine has told it yet who is revoked");
   }
@@ -108,14 +99,6 @@ CredentialKeeper::CredentialKeeper(TlsContext tls, std::shared_ptr<const LiveCon
 }
 
 CredentialKeeper::~CredentialKeeper() { io_.stop(); }
-
-Status CredentialKeeper::Load(const Path& file) {
-  const KeptText kept = ReadKeptText(file).value_or(KeptText());
-  const Status added = tls_.AddRevocations(kept.text);
-  if (!kept.damage.empty()) return Error{ErrorCode::kCorrupt, kept.damage};
-  if (added.ok()) return {};
-  return Error{added.error().code, fmt::format("{}: {}", file.string(), added.error().message)};
-}
 
 void CredentialKeeper::Start() {
   tls_.HoldUntil(Clock::now() + kLongestHold);

@@ -19,10 +19,9 @@ namespace headwater {
 // and warns of credentials that will expire.
 class CredentialKeeper {
  public:
-  // The revocations on disk are in force when this returns. It keeps them in `data_dir`, and in
-  // `second_copy`, which outlasts that disk.
+  // The revocations in `data_dir` are in force when this returns.
   CredentialKeeper(TlsContext tls, std::shared_ptr<const LiveConfig> live, RegionId region,
-                   MachineId machine, Path data_dir, const Path& second_copy);
+                   MachineId machine, Path data_dir);
   ~CredentialKeeper();
 
   // Call once the data folder is known to be this machine's. Nothing is written before.
@@ -32,8 +31,6 @@ class CredentialKeeper {
   [[nodiscard]] bool awaits_regions() const { return awaits_regions_; }
 
  private:
-  // Fails if the file is there, and isn't sound.
-  Status Load(const Path& file);
   asio::awaitable<void> Watch();
   // Those that have a machine to ask, in the order for that.
   [[nodiscard]] std::vector<RegionId> Regions(bool heard) const;
@@ -53,7 +50,7 @@ class CredentialKeeper {
   RegionId region_;
   MachineId machine_;
   Path data_dir_;
-  std::string damage_;  // If no copy of the list was sound at the start.
+  std::string damage_;  // If the list wasn't sound at the start.
   bool is_new_ = false;
   std::set<RegionId> heard_;  // They have answered since it may last have been away.
   std::shared_ptr<const ClusterConfig> noted_;

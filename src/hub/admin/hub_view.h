@@ -64,7 +64,7 @@ class HubView {
   // As Agreement::Vouch, so only before it has recovered.
   virtual Status Vouch() = 0;
   // As in Agreement.
-  virtual Result<bool> BeginRun() {
+  virtual Result<bool> BeginRun(bool /*only_asks*/) {
     return Error{ErrorCode::kUnavailable, "the hub waits for its machines"};
   }
   virtual Result<proto::Voters> Electorate() = 0;

@@ -165,7 +165,7 @@ class Conversation {
       case proto::Question::kVouch:
         return Send(Vouch());
       case proto::Question::kBegin:
-        return Send(BeginRun());
+        return Send(BeginRun(!question.begin()));
       case proto::Question::kVoters:
         return Send(Electorate());
       case proto::Question::kRest:
@@ -286,9 +286,9 @@ class Conversation {
     return answer;
   }
 
-  Result<proto::Answer> BeginRun() {
+  Result<proto::Answer> BeginRun(bool only_asks) {
     if (!MayOperate(channel_->peer())) return Error{ErrorCode::kRefused, kOnlyOperators};
-    const Result<bool> has_begun = hub_->BeginRun();
+    const Result<bool> has_begun = hub_->BeginRun(only_asks);
     HW_TRY(has_begun);
     proto::Answer answer;
     answer.set_begun(*has_begun);

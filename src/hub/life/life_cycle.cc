@@ -32,11 +32,7 @@ LifeCycle::LifeCycle(Rules rules) : rules_(std::move(rules)), waiting_for_(kStar
 LifeCycle::Effects LifeCycle::OnTick(const Facts& facts, Instant now) {
   Effects effects;
   if (over_) return effects;
-  disk_has_claim_ = facts.on_disk.claim.has_value();
-  if (facts.outlived) {
-    Fail({ErrorCode::kRefused, fmt::format("{} {}", rules_.disk, kOfAnEarlierStart)}, effects);
-    return effects;
-  }
+  disk_has_claim_ = facts.on_disk.has_value();
   if (!hands_over_) Follow(facts.stint, effects);
   if (!facts.stint) return effects;
   // Only now, since a stripe that still ran would write the counter that a record removes.
@@ -84,9 +80,9 @@ void LifeCycle::Follow(const std::optional<Stint>& stint, Effects& effects) {
 
 // An older claim on the disk is safe: after a restart it only loses, or is fenced again.
 void LifeCycle::KeepDisk(const Facts& facts, Instant now, Effects& effects) {
-  const Place place{facts.stint.value().claim, facts.start};
-  if (rules_.has_spares && (place != facts.on_disk || facts.nameless_copy) && now >= record_at_)
-    effects.emplace_back(Record{place});
+  const std::optional<Claim>& claim = facts.stint.value().claim;
+  if (rules_.has_spares && (claim != facts.on_disk || facts.nameless_copy) && now >= record_at_)
+    effects.emplace_back(Record{claim});
 }
 
 LifeCycle::Effects LifeCycle::OnGathered(const std::string& lacking) {

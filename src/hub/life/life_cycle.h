@@ -35,20 +35,10 @@ class LifeCycle {
     kServing,
   };
 
-  // What a disk says of its machine's place.
-  struct Place {
-    std::optional<Claim> claim;
-    std::uint64_t start = 0;  // As MachineDisk::start.
-
-    friend bool operator==(const Place&, const Place&) = default;
-  };
-
   // What the machine knows of its region at a tick.
   struct Facts {
     std::optional<Stint> stint;
-    std::uint64_t start = 0;
-    Place on_disk;
-    bool outlived = false;       // This is a spare, and machine 0 is of a later start.
+    std::optional<Claim> on_disk;
     bool offered = false;        // A head has dialled it, and that link is not taken yet.
     std::string conflict;        // With another machine's cluster file.
     bool nameless_copy = false;  // It keeps a copy on a disk that doesn't name the run.
@@ -76,7 +66,7 @@ class LifeCycle {
   struct Close {};
   // Writes the place to the disk. OnNotRecorded.
   struct Record {
-    Place place;
+    std::optional<Claim> claim;
   };
   // Opens the spare's port, unless it is open. OnNotListening.
   struct Listen {};

@@ -67,12 +67,11 @@ std::map<std::string, std::string> SharedSettings(const ClusterConfig& config) {
   return settings;
 }
 
-Frame FrameOf(const Stance& stance, std::uint64_t start, const proto::MachineFiles& files) {
+Frame FrameOf(const Stance& stance, const proto::MachineFiles& files) {
   Frame frame;
   static const std::uint64_t process = RandomNonce();
   frame.mutable_stance()->set_process(process);
   *frame.mutable_stance()->mutable_files() = files;
-  frame.mutable_stance()->set_start(start);
   frame.mutable_stance()->set_willing(stance.willing);
   frame.mutable_stance()->set_cut_off(stance.cut_off);
   if (stance.scouted) frame.mutable_stance()->set_scouted(*stance.scouted);
@@ -135,8 +134,7 @@ Stance StanceIn(const Frame::Stance& told) {
 }  // namespace
 
 Peers::Peers(ClusterConfig config, std::shared_ptr<LiveConfig> live, RegionId region,
-             MachineId self, TlsContext tls, std::optional<Claim> claim, std::uint64_t start,
-             bool stands_back)
+             MachineId self, TlsContext tls, std::optional<Claim> claim, bool stands_back)
     : config_(std::move(config)),
       region_(region),
       self_(self),
@@ -155,8 +153,6 @@ Peers::Peers(ClusterConfig config, std::shared_ptr<LiveConfig> live, RegionId re
               spdlog::info("the region's head can't be heard here, but it works");
             placement_.OnHeadWorks();
           }),
-      own_start_(start),
-      newest_start_(self == 0 ? start : 0),
       placement_(
           {self, static_cast<std::uint32_t>(listed().size()), config_.stripes, config_.takeover,
            stands_back,
@@ -166,10 +162,8 @@ Peers::Peers(ClusterConfig config, std::shared_ptr<LiveConfig> live, RegionId re
 Result<std::unique_ptr<Peers>> Peers::Start(const ClusterConfig& config,
                                             const std::shared_ptr<LiveConfig>& live,
                                             RegionId region, MachineId self, const TlsContext& tls,
-                                            std::optional<Claim> claim, std::uint64_t start,
-                                            bool stands_back) {
-  std::unique_ptr<Peers> peers(
-      new Peers(config, live, region, self, tls, claim, start, stands_back));
+                                            std::optional<Claim> claim, bool stands_back) {
+  std::unique_ptr<Peers> peers(new Peers(config, live, region, self, tls, claim, stands_back));
   if (peers->listed().size() == 1) return peers;
   Peers& own = *peers;
   const MachineConfig& machine = own.listed()[self];
@@ -211,7 +205,6 @@ void Peers::Tick() {
   if (const std::optional<StripeId> stripe = placement_.StripeToScout()) scout_.Search(*stripe);
   if (placement_.AsksAboutHead() || placement_.AsksAboutVoters()) scout_.Search(0);
   const std::optional<Claim> claim = placement_.stance().claim;
-  if (claim && own_start_ == 0) own_start_ = newest_start_;
   if (offer_ && (!claim || offer_->link->ended())) DropOffer();
   for (auto* loans : {&asked_, &lent_})
     loans->remove_if([](const LoanRequest& loan) { return loan.link->ended().has_value(); });
@@ -268,14 +261,7 @@ void Peers::Follow(MachineId machine, Followed& followed) {
   }
 }
 
-// Incarnations begin again with each start, so a spare's claim from an earlier one would win.
 void Peers::Hear(MachineId machine, const Frame::Stance& stance) {
-  // Each machine counts only its own formats, so two machines' numbers can't be compared.
-  if (machine == 0) {
-    newest_start_ = std::max(newest_start_, stance.start());
-  } else if (machine >= config_.stripes && stance.start() != 0 && stance.start() < newest_start_) {
-    return placement_.OnLost(machine);
-  }
   if (stance.has_claim() && stance.claim().stripe() == 0)
     live_->Hear({stance.files().voters().changes(), stance.files().voters().regions()});
   placement_.OnHeard(machine, StanceIn(stance));
@@ -324,7 +310,7 @@ void Peers::Greet(const std::shared_ptr<PeerLink>& link, const Frame::Hello& hel
     link->Receive([](const Frame& /*frame*/) {
       return Error{ErrorCode::kInvalid, "a follower has nothing to say"};
     });
-    link->Send(FrameOf(placement_.stance(), own_start_, files_));
+    link->Send(FrameOf(placement_.stance(), files_));
     if (const auto before = std::exchange(followers_[hello.from()], link)) before->End(Dropped());
     return;
   }
@@ -360,7 +346,7 @@ void Peers::Announce() {
   if (std::exchange(announced_, stance) == stance && Clock::now() < announce_at_) return;
   // A tick before the link would send an empty frame, however late this tick was.
   announce_at_ = Clock::now() + PeerLink::HeartbeatOf(silence_) - kTick * 3 / 2;
-  for (const auto& [machine, link] : followers_) link->Send(FrameOf(stance, own_start_, files_));
+  for (const auto& [machine, link] : followers_) link->Send(FrameOf(stance, files_));
 }
 
 std::shared_ptr<PeerLink> Peers::Dial(MachineId machine, Frame::Hello hello) {
@@ -436,16 +422,6 @@ std::optional<Peers::Offer> Peers::TakeOffer() {
 std::optional<Stint> Peers::stint() const {
   const std::scoped_lock lock(mutex_);
   return placement_.SettledStint();
-}
-
-std::uint64_t Peers::start() const {
-  const std::scoped_lock lock(mutex_);
-  return own_start_;
-}
-
-bool Peers::outlived() const {
-  const std::scoped_lock lock(mutex_);
-  return self_ >= config_.stripes && own_start_ != 0 && own_start_ < newest_start_;
 }
 
 void Peers::RaiseIncarnation(std::uint64_t serial, std::uint64_t incarnation, bool stocked) {
@@ -566,12 +542,6 @@ std::uint64_t Peers::heads_origin() const {
   const std::scoped_lock lock(mutex_);
   const std::optional<MachineId> head = placement_.HolderOf(0);
   return head ? FilesOf(*head).origin() : 0;
-}
-
-std::uint64_t Peers::stocked_origin() const {
-  const std::scoped_lock lock(mutex_);
-  const std::optional<MachineId> head = placement_.HolderOf(0);
-  return head && placement_.StanceOf(*head).value().stocked ? FilesOf(*head).origin() : 0;
 }
 
 proto::Machines Peers::Roll() const {

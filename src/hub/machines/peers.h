@@ -26,15 +26,11 @@ class Peers {
                                               const std::shared_ptr<LiveConfig>& live,
                                               RegionId region, MachineId self,
                                               const TlsContext& tls, std::optional<Claim> claim,
-                                              std::uint64_t start, bool stands_back);
+                                              bool stands_back);
   ~Peers();
 
   // Empty while the machine listens for a better claim than the one on its disk.
   [[nodiscard]] std::optional<Stint> stint() const;
-  // As MachineDisk::start. A spare that has none takes, with its first stripe, that of machine 0.
-  [[nodiscard]] std::uint64_t start() const;
-  // Whether this is a spare, and machine 0 is of a later start.
-  [[nodiscard]] bool outlived() const;
   // These four do nothing once that stint is over.
   void RaiseIncarnation(std::uint64_t serial, std::uint64_t incarnation, bool stocked);
   void Supersede(std::uint64_t serial);
@@ -69,8 +65,6 @@ class Peers {
   [[nodiscard]] bool OthersGaveUpHead() const;
   // Names the history of the head's ledger. Zero while none is heard of.
   [[nodiscard]] std::uint64_t heads_origin() const;
-  // The same, but zero unless the head's hub is stocked.
-  [[nodiscard]] std::uint64_t stocked_origin() const;
 
   [[nodiscard]] std::optional<MachineId> HolderOf(StripeId stripe) const;
   [[nodiscard]] Holders holders() const;
@@ -118,7 +112,7 @@ class Peers {
   };
 
   Peers(ClusterConfig config, std::shared_ptr<LiveConfig> live, RegionId region, MachineId self,
-        TlsContext tls, std::optional<Claim> claim, std::uint64_t start, bool stands_back);
+        TlsContext tls, std::optional<Claim> claim, bool stands_back);
 
   // Reads without `mutex_`. A stranger may become a worker's link, whose receiver calls this class
   // under the link's own lock.
@@ -158,8 +152,6 @@ class Peers {
   std::thread thread_;
 
   mutable std::mutex mutex_;
-  std::uint64_t own_start_;
-  std::uint64_t newest_start_ = 0;  // Of machine 0, as far as it has heard.
   Placement placement_;
   std::map<MachineId, Followed> followed_;
   std::map<MachineId, std::shared_ptr<PeerLink>> followers_;

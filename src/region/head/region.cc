@@ -32,6 +32,7 @@ Region::Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_non
       ward_(self),
       model_(config, hub_nonce, std::bind_front(&Region::Seated, this)),
       roster_(config.silence),
+      provenance_(config.silence),
       rounds_(config.round_steps, config.quick_rounds),
       feed_(config.stripes, config.model_bits),
       mail_(self, driver, roster_, log_),
@@ -78,6 +79,7 @@ void Region::SetRun(const RunView& run, Instant now) {
   }
   if (run.constants != last.constants) membership_.Revise().SetConstants(*run.constants);
   if (run.quarantines != last.quarantines) ward_.SetLedger(run.quarantines);
+  if (run.revocations != last.revocations) provenance_.SetRevocations(run.revocations, now);
   mail_.book().NoteIncarnation(run.incarnation);
   mail_.SetProgress(run.progress);
   model_.SetNewest(run.newest);
@@ -112,7 +114,8 @@ RegionView Region::view(Instant now) const {
           .unvouched = membership_.admission().unvouched(),
           .offered_constants = membership_.offered_constants(),
           .demand = subleases_.demand(),
-          .quarantines = ward_.wishes()};
+          .quarantines = ward_.wishes(),
+          .revoked = provenance_.Find(now)};
 }
 
 std::uint64_t Region::Awaited() const {
@@ -143,7 +146,13 @@ void Region::OnJudged(const proto::Judgement& judgement, std::uint64_t parent) {
   mail_.book().Judged(parent);
   model_.Judged(parent + (judgement.applied() ? 1 : 0));
   subleases_.OnJudged(judgement.delta().sequence());
+  provenance_.OnJudged(judgement.delta().sequence(), roster_);
   mail_.OnJudged(judgement);
+}
+
+void Region::OnRenewed(ConnectionId connection, const Identity& credential, Instant now) {
+  if (const auto place = roster_.Find(connection))
+    provenance_.OnShown(place->rank->hello.session, credential, now);
 }
 
 void Region::OnMessage(ConnectionId connection, const proto::FromSite& message, Instant now) {
@@ -353,6 +362,7 @@ void Region::OnPublished(const Publication& publication) {
   for (const UpdateOutcome& outcome : publication.outcomes) {
     mail_.Settle(outcome, publication.label.round);
     subleases_.OnSettled(outcome);
+    provenance_.OnFolded(outcome);
   }
   mail_.SendAllReceipts();
 

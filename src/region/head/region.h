@@ -13,6 +13,7 @@
 #include "region/head/collector.h"
 #include "region/head/membership.h"
 #include "region/head/pass_queue.h"
+#include "region/head/provenance.h"
 #include "region/head/subleases.h"
 #include "region/head/suspects.h"
 #include "region/head/ward.h"
@@ -26,12 +27,15 @@ class Region : private Membership::Listener {
 
   // From connections.
   void OnHello(ConnectionId connection, Applicant applicant, Instant now) {
+    provenance_.OnShown(applicant.session, applicant.credential, now);
     membership_.OnHello(connection, std::move(applicant), now);
   }
   void OnBadHello(ConnectionId connection, const std::string& name, const std::string& reason) {
     membership_.OnBadHello(connection, name, reason);
   }
   void OnHeard(ConnectionId connection, Instant now) { membership_.OnHeard(connection, now); }
+  // The rank has proved a later credential on that connection.
+  void OnRenewed(ConnectionId connection, const Identity& credential, Instant now);
   void OnMessage(ConnectionId connection, const proto::FromSite& message, Instant now);
   void OnClosed(ConnectionId connection, const std::string& reason) {
     membership_.OnClosed(connection, reason);
@@ -99,6 +103,7 @@ class Region : private Membership::Listener {
   Ward ward_;
   RegionalModel model_;
   Roster roster_;
+  Provenance provenance_;
   Rounds rounds_;
   ModelFeed feed_;
   SiteLog log_;

@@ -124,14 +124,9 @@ void SiteConnection::TakeFirst(const proto::FromSite& message) {
   if (message.hello().reader()) return owner_.OnReader(Release());
   data_only_ = message.has_attach();
   LimitFrames();
-  if (const Status named = channel().GoesBy(message.hello().name()); !named.ok()) {
-    proto::ToSite refusal;
-    refusal.mutable_refusal()->set_reason(named.error().message);
-    Send(std::move(refusal));
-    return Finish();
-  }
+  credential_of_ = channel().credential().issued_at;
   owner_.OnFirst(std::static_pointer_cast<SiteConnection>(shared_from_this()), message,
-                 channel().peer());
+                 channel().credential());
 }
 
 Status SiteConnection::OnFrame(const proto::FromSite& message, Bytes& body) {
@@ -141,6 +136,9 @@ Status SiteConnection::OnFrame(const proto::FromSite& message, Bytes& body) {
     return {};
   }
   if (!data_only_) owner_.OnHeard(id_);
+  if (const Identity& newest = channel().credential();
+      !data_only_ && std::exchange(credential_of_, newest.issued_at) != newest.issued_at)
+    owner_.OnRenewed(id_, newest);
   if (message.has_chunk()) return TakeChunk(message.chunk(), body);
   if (data_only_ && message.has_heartbeat() && body.empty()) return {};
   if (data_only_) return Error{ErrorCode::kInvalid, "a data connection carries only chunks"};

@@ -30,6 +30,7 @@ class SiteConnection : public FrameLoop<proto::FromSite, proto::ToSite> {
     virtual void OnHeard(ConnectionId /*id*/) {}
     // Only for a control connection. No chunk is a message.
     virtual void OnMessage(ConnectionId /*id*/, const proto::FromSite& /*message*/) {}
+    virtual void OnRenewed(ConnectionId /*id*/, const Identity& /*credential*/) {}
     virtual void OnClosed(ConnectionId id, const std::string& reason) = 0;
   };
   struct Outgoing {
@@ -88,6 +89,7 @@ class SiteConnection : public FrameLoop<proto::FromSite, proto::ToSite> {
   std::optional<Outgoing> outgoing_;
   std::optional<Incoming> incoming_;
   bool inside_chunk_ = false;  // Its body is on its way in.
+  WallTime credential_of_{};   // Its date, as the owner knows it.
   bool greeted_ = false;
   bool data_only_ = false;
   bool was_uploading_ = false;  // At the last tick.

@@ -91,7 +91,7 @@ def parse():
     add("--folder", type=Path, required=True, help="for its own copy of the run's files")
     add("--data", type=Path, required=True)
     add("--reboot", action="store_true", help="empty the runtime folder first")
-    add("--disk", choices=disks.CHANGES, default="same", help="`format` at its first start")
+    add("--disk", choices=disks.CHANGES, default="same", help="`first` at its first start")
 
     add = command("command", commands.give, "act as the operator")
     add("what", choices=commands.KINDS)

@@ -103,7 +103,7 @@ def run(options):
 
     role = ["reader", *["--with-weights"] * plan["lossless"]]
     reader = subprocess.Popen(
-        [*command("c++", f"site-{region['name']}.pem"), *role],
+        [*command("c++", f"sites/{region['name']}/reader.pem"), *role],
         stdout=Log(options.records, "reader", options.region).file,
     )
     shared = {"cells": plan["cells"], "lanes": plan["lanes"], "hang_s": 2.5 * plan["silence_s"]}

@@ -13,7 +13,7 @@ from pathlib import Path
 from log import Log
 from record import Life
 
-CHANGES = ["same", "format", "keep-copy", "old", "empty", "flip"]
+CHANGES = ["same", "first", "keep-copy", "old", "empty", "flip"]
 
 
 def change(data, how):

@@ -27,13 +27,14 @@ def serve(options):
     name, spare = f"r{options.region}", options.machine - plan["stripes"]
     own = [folder, "--region", name, "--data", options.data]
     own += ["--stripe", str(options.machine)] if spare < 0 else ["--spare", str(spare)]
-    if options.disk != "format":
+    if options.disk != "first":
         disks.change(options.data, options.disk)
     else:
         install(options.run, folder, name)
         if spare < 0 and not plan["regions"][options.region]["late"]:
-            command = [options.bin / "headwater", "format", *own]
-            subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+            disk = name + (f"@{options.machine}" if options.machine else "")
+            durably = {"copy_function": disks.copy_durably, "dirs_exist_ok": True}
+            shutil.copytree(options.run / "data" / disk, options.data, **durably)
     options.data.mkdir(parents=True, exist_ok=True)
     if options.reboot:
         shutil.rmtree(folder / "runtime", ignore_errors=True)

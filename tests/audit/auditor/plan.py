@@ -56,11 +56,13 @@ def write_folder(options, plan):
     commands = [["init", run]] + [
         ["issue", run, "--region", region["name"], "--site", site["name"]]
         for region in regions
-        for site in region["sites"]
+        for site in [*region["sites"], {"name": "reader"}]
     ]
     for command in commands:
         subprocess.run([options.bin / "headwater", *command], check=True, stdout=subprocess.DEVNULL)
     (run / "cluster.toml").write_text(cluster_file(plan, [r for r in regions if not r["late"]]))
+    begin = [options.bin / "headwater", "begin", run, "--offline"]
+    subprocess.run(begin, check=True, stdout=subprocess.DEVNULL)
 
 
 def draw_sites(draw, region, silence_s):

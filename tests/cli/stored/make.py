@@ -157,7 +157,7 @@ def catch_a_takeover(root, backup):
 
         hubs.serve_all()
         eventually(lambda: hubs.status("north").get("version") == 0)
-        credential = hubs.folder / "credentials/site-north.pem"
+        credential = hubs.credential("reader", "north")
         with Reader(",".join(hubs.site_addresses("north")), credential) as reader, reader.hold():
             hand_over(1)
             eventually(lambda: (own := hubs.status("north")).get("machine") == 1 and own["voting"])

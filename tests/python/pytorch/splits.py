@@ -18,6 +18,7 @@ import torch
 import torch.distributed as dist
 from command import output
 from headwater import Place
+from local_run import as_site
 from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
@@ -166,7 +167,9 @@ class Trainer:
             for key, each in self.trained.items():
                 local(each).copy_(self.noise(key, 0))
         with patch("headwater.pytorch.steps.memory._is_on_device", lambda _: on_device):
-            self.site = headwater.join(model, self.optimizer, name=name, **hub, **options, **more)
+            self.site = headwater.join(
+                model, self.optimizer, **as_site(name, hub), **options, **more
+            )
 
     def noise(self, key, seed):
         return noise(self.names[key], self.indexes[key], seed)
@@ -249,7 +252,7 @@ def follow(hubs):
 def mistakes(hub):
     def refused(match, model, **options):
         with pytest.raises(headwater.HeadwaterError, match=match):
-            headwater.join(model, name="wrong", **hub, **options)
+            headwater.join(model, **as_site("wrong", hub), **options)
 
     rank = dist.get_rank()
     refused("'weight' differs between ranks: .* places=", nn.Linear(2, 1 + rank))

@@ -7,6 +7,7 @@ import datasets
 import torch
 from headwater import Data
 from headwater.huggingface import HeadwaterCallback
+from local_run import as_site
 from transformers import Trainer, TrainingArguments
 
 FILES, ROWS = 40, 10
@@ -28,7 +29,7 @@ stream = datasets.IterableDataset.from_generator(rows_in, gen_kwargs={"files": [
 usual = {"use_cpu": True, "report_to": [], "save_strategy": "no", "per_device_train_batch_size": 5}
 for end, workers in [(40, 0), (80, 2)]:
     options = TrainingArguments(sys.argv[1], max_steps=end, dataloader_num_workers=workers, **usual)
-    callbacks = [HeadwaterCallback(name=f"until-{end}")]
+    callbacks = [HeadwaterCallback(**as_site(f"until-{end}"))]
     Trainer(Noting(1, 256), options, None, stream.shuffle(seed=1), callbacks=callbacks).train()
 assert sorted(seen) == [*range(FILES * ROWS)], seen
 
@@ -36,7 +37,9 @@ assert sorted(seen) == [*range(FILES * ROWS)], seen
 seen.clear()
 for end in (1, 81):
     options = TrainingArguments(sys.argv[1], max_steps=end, **usual)
-    callbacks = [HeadwaterCallback(name=f"again-{end}", start_step=80, data=Data("again", FILES))]
+    callbacks = [
+        HeadwaterCallback(start_step=80, data=Data("again", FILES), **as_site(f"again-{end}"))
+    ]
     Trainer(Noting(1, 256), options, None, stream, callbacks=callbacks).train()
 assert sorted(seen[5:]) == [*range(FILES * ROWS)], seen
 
@@ -58,12 +61,12 @@ resource.setrlimit(resource.RLIMIT_NOFILE, (200, resource.getrlimit(resource.RLI
 wide = stream.map(lambda row: {str(at): torch.zeros(1) for at in range(20)}).with_format("torch")
 options = TrainingArguments(sys.argv[1], max_steps=40, **usual)
 for start in 161, 201:
-    callbacks = [HeadwaterCallback(name=f"plain-{start}", start_step=start)]
+    callbacks = [HeadwaterCallback(start_step=start, **as_site(f"plain-{start}"))]
     WithPlainLoader(Noting(1, 256), options, None, wide, callbacks=callbacks).train()
 assert sorted(seen) == [*range(FILES * ROWS)], seen
 
 seen.clear()
 for start in 241, 281:
-    callbacks = [HeadwaterCallback(name=f"batched-{start}", start_step=start)]
+    callbacks = [HeadwaterCallback(start_step=start, **as_site(f"batched-{start}"))]
     WithBatchedStream(Noting(1, 256), options, None, stream, callbacks=callbacks).train()
 assert sorted(seen) == [*range(FILES * ROWS)], seen

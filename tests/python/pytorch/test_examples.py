@@ -43,7 +43,7 @@ def torchtitan(run, folder, split, *more, script=EXAMPLES / "torchtitan/site_tra
     options += [f"--parallelism.{split}_parallel_degree=2", f"--dump_folder={folder}"]
     options += ["--parallelism.pipeline_parallel_schedule=1F1B", "--metrics.disable_color_printing"]
     words = [*launcher, "--nproc-per-node=2", script, *options, *more]
-    return run.python(*words, python=TITAN, stderr=subprocess.STDOUT)
+    return run.python(*words, name="titan", python=TITAN, stderr=subprocess.STDOUT)
 
 
 def losses_in(log):
@@ -59,8 +59,7 @@ def settled_steps(run):
     return account["applied_steps"]
 
 
-def test_torchtitan_goes_on_after_a_kill_with_another_split(tmp_path, monkeypatch):
-    monkeypatch.setenv("HEADWATER_SITE", "titan")
+def test_torchtitan_goes_on_after_a_kill_with_another_split(tmp_path):
     with LocalRun(tmp_path / "run", hub="beat = 0.5", regions=["north"]) as run:
         with torchtitan(run, tmp_path, "tensor") as first:
             log = ""

@@ -19,7 +19,7 @@ if __name__ == "__main__":
         from torchdata.stateful_dataloader import StatefulDataLoader as Loader
     model = torch.nn.Linear(4, 1)
     optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
-    site = headwater.join(model, optimizer, name="oslo", tokens_per_step=1)
+    site = headwater.join(model, optimizer, tokens_per_step=1)
     rows = [(torch.ones(4), "more text than a pipe holds" * 10_000)] * 100
     loader = Loader(rows, num_workers=2, multiprocessing_context=sys.argv[1])
     batches = iter(loader)  # Its workers are still there when the program ends.

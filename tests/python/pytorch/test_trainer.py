@@ -15,7 +15,7 @@ import torch
 from command import BIN
 from headwater import RefusedError
 from headwater.huggingface import HeadwaterCallback
-from local_run import PATIENCE_S, LocalRun, headwater_command, output_of, step_until
+from local_run import PATIENCE_S, LocalRun, as_site, headwater_command, output_of, step_until
 from loops import Climber, first_weights
 from torch import nn
 from transformers import Trainer, TrainerCallback, TrainingArguments
@@ -49,7 +49,10 @@ class Stream(torch.utils.data.IterableDataset):
 
 class Job(TrainerCallback):
     def __init__(self, run, rows=5000, each_step=lambda: None, options=(), **arguments):
-        self.callback = HeadwaterCallback(**{"name": "a", **run.options(), **dict(options)})
+        options = dict(options)
+        self.callback = HeadwaterCallback(
+            **as_site(options.pop("name", "a"), run.options() | options)
+        )
         self.model, self.rates, self.each_step = Model(), [], each_step
         usual = {"learning_rate": 0.001, "use_cpu": True, "report_to": [], "save_strategy": "no"}
         given = TrainingArguments(run.folder / "trainer", disable_tqdm=True, **usual | arguments)

@@ -24,7 +24,7 @@ import headwater
 import torch
 import torch.distributed as dist
 from headwater.pytorch.steps.decay import Decay
-from local_run import PATIENCE_S, ROOT, LocalRun, output_of
+from local_run import PATIENCE_S, ROOT, LocalRun, as_site, output_of
 from loops import EXACT
 from safetensors.torch import save_file
 from transformers import AutoConfig, AutoModelForCausalLM
@@ -93,7 +93,7 @@ class Hub:
         torch.manual_seed(1)
         optimizer = torch.optim.SGD(model.parameters(), SPREAD)
         if dist.get_rank() == 0:
-            options = self.options | {"name": "pusher", "group": self._own, "tokens_per_step": 1}
+            options = as_site("pusher", self.options) | {"group": self._own, "tokens_per_step": 1}
             site = headwater.join(model, optimizer, **options | more)
         for each in model.parameters():
             each.grad = torch.randn_like(each) if each.requires_grad else None
@@ -130,7 +130,7 @@ def try_run(first, second, tolerances):
         trained = alone.logits(ROWS[-1])
 
         job, decays = first(0), []
-        site = job.join(name="first", tokens_per_step=1, **hub.options)
+        site = job.join(tokens_per_step=1, **as_site("first", hub.options))
         with patch.object(Decay, "add", lambda *x, add=Decay.add: (decays.append(x[1]), add(*x))):
             for step, rows in enumerate(ROWS[:STEPS]):
                 assert job.follow(site) == step
@@ -149,7 +149,7 @@ def try_run(first, second, tolerances):
 
         job = second(1)
         assert distance(job, exported) > 0.5
-        site = job.join(name="second", tokens_per_step=0, **hub.options)
+        site = job.join(tokens_per_step=0, **as_site("second", hub.options))
         assert job.follow(site) == site.progress.tokens == STEPS
         errors.append(distance(job, exported))
         assert max(errors) < tolerances[0] and errors[-1] < tolerances[1], errors

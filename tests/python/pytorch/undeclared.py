@@ -8,6 +8,7 @@ import headwater
 import pytest
 import torch
 import torch.distributed as dist
+from local_run import as_site
 from safetensors.torch import load_file
 from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
@@ -22,7 +23,7 @@ def experts_of_one_name_are_no_copies():
     with ExitStack() as stack:
         hub = Hub(stack)
         with pytest.raises(headwater.HeadwaterError, match="'weight' differs between ranks"):
-            headwater.join(model, name="experts", **hub.options)
+            headwater.join(model, **as_site("experts", hub.options))
 
 
 def train_stage(is_tied, seed, join):
@@ -42,7 +43,7 @@ def train_stage(is_tied, seed, join):
 
 def equal_matrices_train_apart_unless_they_are_tied(is_tied, seed):
     def join(*given):
-        return headwater.join(*given, name="stages", **hub.options)
+        return headwater.join(*given, **as_site("stages", hub.options))
 
     with ExitStack() as stack:
         hub = Hub(stack)
@@ -66,7 +67,7 @@ def is_parted_tie_noticed(noise, has_block=False):
     stage = nn.ModuleDict({f"stage{dist.get_rank()}": nn.Sequential(layer, *[block] * has_block)})
     optimizer = torch.optim.SGD(stage.parameters(), 0.01)
     with ExitStack() as stack:
-        site = headwater.join([stage], optimizer, name="parted", **Hub(stack).options)
+        site = headwater.join([stage], optimizer, **as_site("parted", Hub(stack).options))
         stack.callback(dist.barrier)
         stack.callback(site.close)
         with site.editing():
@@ -89,7 +90,7 @@ def blocks_that_begin_as_the_identity_are_no_tie(difference):
     optimizer = torch.optim.SGD(blocks.parameters(), 0.01)
     with ExitStack() as stack:
         hub = Hub(stack)
-        with headwater.join([stage], optimizer, name="identity", **hub.options):
+        with headwater.join([stage], optimizer, **as_site("identity", hub.options)):
             for step in range(8):
                 for at, each in enumerate(blocks.parameters()):
                     common, own = torch.randn(2, 16, 16)

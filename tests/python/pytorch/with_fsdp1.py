@@ -7,6 +7,7 @@ import headwater
 import pytest
 import torch
 import torch.distributed as dist
+from local_run import as_site
 from torch.distributed.fsdp import FullyShardedDataParallel, ShardingStrategy
 from torch.distributed.fsdp.wrap import ModuleWrapPolicy
 from trials import DECAY, IN_FP32, ROWS, Hub, llama, try_runs
@@ -59,13 +60,13 @@ def frozen_shards_are_compared_as_a_whole():
     with ExitStack() as stack:
         hub, plain = Hub(stack), llama(0)
         freeze(plain)
-        headwater.join(plain, name="plain", **hub.options).leave()
+        headwater.join(plain, **as_site("plain", hub.options)).leave()
         job = ORIGINAL(0, freeze)
-        with job.join(name="same", **hub.options):
+        with job.join(**as_site("same", hub.options)):
             for rows in ROWS[:3]:
                 job.step(rows)
         job = ORIGINAL(0, partial(freeze, change=1))
-        site = job.join(name="other", **hub.options)
+        site = job.join(**as_site("other", hub.options))
         with pytest.raises(headwater.RefusedError, match=r"up_proj\.weight' differs"):
             job.step(ROWS[0])
         site.close()

@@ -14,7 +14,7 @@ import torch.distributed as dist
 import with_deepspeed
 from headwater.huggingface import HeadwaterCallback
 from headwater.megatron.published import config_of
-from local_run import PATIENCE_S
+from local_run import PATIENCE_S, as_site
 from megatron.core.models.gpt import GPTModel
 from megatron.core.optimizer import get_megatron_optimizer
 from megatron.core.optimizer.layer_wise_optimizer import LayerWiseDistributedOptimizer
@@ -39,14 +39,14 @@ def another_architecture_keeps_megatrons_names(changes, split, tensor):
     settings = replace(PLAIN, model=PLAIN.model | changes)
     with ExitStack() as stack:
         hub, first = Hub(stack), Job(replace(settings, pipeline=2))
-        with first.join(name="first", **hub.options):
+        with first.join(**as_site("first", hub.options)):
             first.step(ROWS[0])
             logits = first.logits(ROWS[-1])
         dist.broadcast_object_list(shared := [logits], 1)
         with pytest.raises(headwater.HeadwaterError, match=f"has {next(iter(changes))}="):
             headwater.megatron.save_config(first.model, hub.folder)
         second = Job(replace(settings, seed=1, **split))
-        with second.join(name="second", **hub.options):
+        with second.join(**as_site("second", hub.options)):
             assert distance(second, shared[0][0][..., :WORDS]) < IN_FP32[1]
         names = load_file(hub.write() / "model.safetensors")
         assert f"decoder.layers.1.{tensor}" in names
@@ -60,7 +60,7 @@ def a_ruined_range_is_reset_on_all_ranks():
 
     with ExitStack() as stack:
         hub, job = Hub(stack), Job(PLAIN)
-        site = job.join(name="ruined", **hub.options)
+        site = job.join(**as_site("ruined", hub.options))
         job.save_config(hub.folder)
         job.freeze()
         first, deadline = hub.export(), time.monotonic() + PATIENCE_S
@@ -95,7 +95,7 @@ def scaled_rope_is_in_the_configuration():
 def a_tied_head_can_be_exported_under_both_names(stages):
     with ExitStack() as stack:
         hub = Hub(stack)
-        Job(replace(PLAIN, pipeline=stages)).join(name="tied", **hub.options).leave()
+        Job(replace(PLAIN, pipeline=stages)).join(**as_site("tied", hub.options)).leave()
         llama(0).load_state_dict(load_file(hub.write("--repeat-tied") / "model.safetensors"))
         dist.barrier()
 
@@ -109,7 +109,7 @@ def ranks_that_step_whole_layers_all_get_the_runs_weights():
     with ExitStack() as stack, patch("tiny_gpt.get_megatron_optimizer", layer_wise):
         hub = Hub(stack, llama(1).model.state_dict(prefix="model."))
         job = Job(replace(PLAIN, distributed_optimizer=False))
-        with job.join(name="layers", **hub.options):
+        with job.join(**as_site("layers", hub.options)):
             assert distance(job, llama(1)) < IN_FP32[1]
         dist.barrier()
 
@@ -140,7 +140,7 @@ def the_trainer_steps_deepspeed():
             use_cpu=True,
             deepspeed=zero | {"gradient_accumulation_steps": "auto"},
         )
-        model, callback = llama(0), HeadwaterCallback(name="trainer", **hub.options)
+        model, callback = llama(0), HeadwaterCallback(**as_site("trainer", hub.options))
         rows = [{"input_ids": row, "labels": row} for row in ROWS.flatten(0, 1)]
         trainer = Trainer(model, arguments, train_dataset=rows, callbacks=[callback])
         trainer.train()
@@ -149,7 +149,7 @@ def the_trainer_steps_deepspeed():
         job = SimpleNamespace(logits=lambda _: (whole_logits(trainer.deepspeed), 0))
         unset_hf_deepspeed_config()
         assert distance(job, hub.export()) < IN_FP32[0] < 0.1 < distance(job, llama(0))
-        with headwater.join(llama(1), name="late", **hub.options) as late:
+        with headwater.join(llama(1), **as_site("late", hub.options)) as late:
             assert (late.progress.tokens, late.progress.unit) == (ROWS[:STEPS].numel(), "tokens")
         dist.barrier()
 
@@ -161,7 +161,7 @@ def a_second_phase_under_deepspeed_has_its_own_rate():
         config["optimizer"] = {"type": "AdamW", "params": {"lr": "auto", "torch_adam": True}}
         phase = {"max_steps": 2, "learning_rate": rate, "lr_scheduler_type": "constant"}
         arguments = TrainingArguments(hub.folder, use_cpu=True, deepspeed=config, **phase)
-        callback = HeadwaterCallback(name="trainer", start_step=start, **hub.options)
+        callback = HeadwaterCallback(start_step=start, **as_site("trainer", hub.options))
         rows = [{"input_ids": row, "labels": row} for row in ROWS.flatten(0, 1)]
         trainer = Trainer(llama(0), arguments, train_dataset=rows, callbacks=[callback])
         trainer.train(checkpoint)

@@ -11,7 +11,7 @@ import headwater
 import pytest
 import torch
 import torch.distributed as dist
-from local_run import PATIENCE_S
+from local_run import PATIENCE_S, as_site
 from safetensors.torch import load_file
 from torch import nn
 from trials import Hub
@@ -76,7 +76,7 @@ def try_drawn(stages, dice):
     with ExitStack() as stack:
         hub = Hub(stack, network(0, roles).state_dict())
         alone, first = Job(0, roles, stages).train(), Job(1, roles, stages)
-        with first.join(name="first", **hub.options):
+        with first.join(**as_site("first", hub.options)):
             first.train()
         with torch.no_grad():
             expected = alone.outputs()
@@ -92,7 +92,7 @@ def try_drawn(stages, dice):
 
         kept.data.copy_(network(0, roles).get_parameter(local[0]))
         second = Job(3, roles, dice.choice([[2], [3], [3, 1], [2, 3]]))
-        site = second.join(name="second", tokens_per_step=0, **hub.options)
+        site = second.join(tokens_per_step=0, **as_site("second", hub.options))
         assert second.is_like(exported(INPUTS[-1]))
         for group in (x for engine in second.engines for x in engine.optimizer.param_groups):
             group["lr"] = 0
@@ -123,7 +123,7 @@ def the_last_stages_own_part_of_a_tied_layer_is_exported():
     engine, *_ = deepspeed.initialize(model=model, optimizer=adam, config=config)
     with ExitStack() as stack:
         hub = Hub(stack)
-        with headwater.join(engine, name="stages", **hub.options):
+        with headwater.join(engine, **as_site("stages", hub.options)):
             for inputs in INPUTS:
                 engine.train_batch(iter([(inputs, -inputs)]))
         exported = load_file(hub.write() / "model.safetensors")

@@ -28,7 +28,7 @@ HubProcess::HubProcess(Region& region, MachineId self)
       host_(region.hosts[self]),
       placement_({self, region.size(), region.stripes, region.takeover,
                   /*stands_back=*/std::exchange(host_.gave_up, false)},
-                 host_.disk.claim, world_.now()),
+                 host_.disk, world_.now()),
       life_({.alone = region.size() == 1,
              .has_spares = region.has_spares(),
              .replaceable = region.has_spares(),
@@ -441,13 +441,13 @@ void HubProcess::Do(LifeCycle::Close /*close*/) {
 }
 
 void HubProcess::Do(const LifeCycle::Record& record) {
-  const std::optional<Claim>& claim = record.place.claim;
+  const std::optional<Claim>& claim = record.claim;
   World::Require(!open_ || (claim && claim->stripe == open_->stripe),
                  "a disk was given to another stripe while the last one still wrote to it");
   if (!region_.DiskWorks(self_))
     return Queue(life_.OnNotRecorded({ErrorCode::kIo, "the disk fails"}, world_.now()));
   CheckClaim(claim);
-  host_.disk = record.place;
+  host_.disk = record.claim;
 }
 
 void HubProcess::Do(LifeCycle::Listen /*listen*/) {

@@ -54,8 +54,7 @@ class Run {
 
   void Format(MachineId id) {
     region_.hosts[id].stores.reset();
-    region_.hosts[id].disk = {id < region_.stripes ? std::optional(Claim{id.value()})
-                                                   : std::nullopt};
+    region_.hosts[id].disk = id < region_.stripes ? std::optional(Claim{id.value()}) : std::nullopt;
   }
 
   // Also is the machine's supervisor.
@@ -254,7 +253,7 @@ class Run {
         claim = {static_cast<StripeId>(seat - hub.begin()), region_.grants.size()};
       if (host.process->stance().claim != claim || host.process->serves() != claim.has_value() ||
           host.process->listens() == claim.has_value() ||
-          (region_.has_spares() && host.disk.claim != claim)) {
+          (region_.has_spares() && host.disk != claim)) {
         return false;
       }
     }

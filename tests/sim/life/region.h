@@ -22,7 +22,7 @@ class HubProcess;
 // A machine, with all that outlives its processes.
 struct Host {
   std::shared_ptr<HubProcess> process;  // Null while it is down.
-  LifeCycle::Place disk;
+  std::optional<Claim> disk;
   StripeSet stores;      // The stripes whose newest version and pins are on that disk.
   bool gave_up = false;  // These two are in its runtime folder.
 
