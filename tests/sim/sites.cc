@@ -40,8 +40,10 @@ void Sites::HandOutData() {
         options.sets.push_back({.name = "endless", .size = 19, .passes = 0, .weights = {{0, 0.2}}});
       }
       if (random.Chance(0.3)) {
-        options.sets.push_back(
-            {.name = "own", .size = shared_set_ + 1 + region, .weights = {{5, 0}, {40, 0.3}}});
+        options.sets.push_back({.name = "own-" + std::to_string(region),
+                                .content = "own",
+                                .size = shared_set_ + 1 + region,
+                                .weights = {{5, 0}, {40, 0.3}}});
       }
       site.TakeData(std::move(options), random.Chance(0.3));
     }
