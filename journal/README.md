@@ -53,6 +53,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [long-cuts](long-cuts.md) | Whether a cut-off region's work is worth keeping |
 | [loss-after-faults](loss-after-faults.md) | Whose loss jumps after a cut or a crash: the versions', or the sites' |
 | [one-bad-site](one-bad-site.md) | Limiting work that is far larger than its peers' |
+| [recipe](recipe.md) | Stating what a step may be, in place of that limit |
 | [broken-members](broken-members.md) | Telling a broken site from one with other data, and quarantines |
 | [sound-evidence](sound-evidence.md) | Quarantines only on evidence that sound data does not give |
 | [sign-trials](sign-trials.md) | A trial for a wrong sign, which refuses nothing |

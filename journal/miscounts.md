@@ -65,3 +65,7 @@ Six sites of a small transformer follow a schedule of 1,000 steps by tokens. Fro
 |---|---|---|
 | 0.2.0 | 151 | |
 | With the `Meter` | 1,006 | 509,440, and 515,072 to 517,120 |
+
+## Since the recipe
+
+[A stated bound](recipe.md#tokens) now replaces these checks, and a run's only site is believed in the middle of its loop.

@@ -71,3 +71,7 @@ pass among them (calculated). After a limit, further steps are therefore allowed
 
 The leader still limits at once. Leaving a delta out of a cut would make the others wait or the region late, and the limits between
 regions cost no loss that we could measure (above).
+
+## The end of the limit
+
+[The recipe](recipe.md) replaced all of this in 0.5.0.

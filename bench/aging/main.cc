@@ -124,7 +124,8 @@ Status Train(const ClusterFolder& cluster, RegionId region) {
       {.hub = {cluster.SiteAddresses(region),
                cluster.credential({.region = cluster.config.regions[region].name, .name = "site"})},
        .name = "site",
-       .tensors = {{kWeights, weights.data(), 0, kValues}}});
+       .tensors = {{kWeights, weights.data(), 0, kValues}},
+       .largest_step = 1});
   HW_TRY(site);
   HW_TRY((*site)->ReportDecay({}));
   std::minstd_rand random(region + 1);

@@ -60,7 +60,10 @@ def train() -> None:
     means = {name: np.zeros(shape, np.float32) for name, shape in SHAPES.items()}
     squares = {name: np.zeros(shape, np.float32) for name, shape in SHAPES.items()}
     file = Path(os.environ["HEADWATER_RECORD"]).with_suffix(".losses")
-    with headwater.ArraySite(weights) as site, file.open("w", buffering=1) as losses:
+    with (
+        headwater.ArraySite(weights, largest_step=1) as site,
+        file.open("w", buffering=1) as losses,
+    ):
         for step in range(1, sys.maxsize):
             began = time.monotonic()
             site.before_update()

@@ -87,7 +87,8 @@ Status Train(const ClusterFolder& cluster, int number) {
   const Identity holder{.region = cluster.config.regions[0].name,
                         .name = fmt::format("data-center-{}", number)};
   const auto site = Site::Join({.hub = {cluster.SiteAddresses(0), cluster.credential(holder)},
-                                .tensors = {{kWeights, weights.data(), 0, kValues}}});
+                                .tensors = {{kWeights, weights.data(), 0, kValues}},
+                                .largest_step = 1});
   HW_TRY(site);
   HW_TRY((*site)->ReportDecay({}));
   for (;; std::this_thread::sleep_for(std::chrono::seconds(1))) {

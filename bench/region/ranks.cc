@@ -49,7 +49,8 @@ class Rank {
                      .rank = index,
                      .ranks = options.ranks,
                      .memory = TensorMemory::kWeights,
-                     .events = index == 0 ? EventsOfFirstRank() : SiteEvents()};
+                     .events = index == 0 ? EventsOfFirstRank() : SiteEvents(),
+                     .largest_step = 1};
     const std::uint64_t rows = options.values / options.tensors / kColumns;
     const std::uint64_t size = rows * kColumns;
     const std::uint64_t split = options.flat ? size * options.tensors : size;

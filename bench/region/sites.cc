@@ -42,7 +42,8 @@ class SleepingSite {
 
  private:
   void Join(Samples& times) {
-    SiteOptions site{.hub = hub_, .name = std::to_string(index_), .overlap = true};
+    SiteOptions site{
+        .hub = hub_, .name = std::to_string(index_), .overlap = true, .largest_step = 1};
     const Layout layout = *Layout::Of(options_.model());
     for (std::size_t index = 0; index < layout.tensors().size(); ++index) {
       const Range range = layout.tensor(index);

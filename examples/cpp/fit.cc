@@ -24,7 +24,9 @@ int main(int count, char** words) {
   const headwater::Tensor tensor{.spec = {.name = "weights", .shape = {weights.size()}},
                                  .data = weights.data(),
                                  .count = weights.size()};
-  auto joined = headwater::Site::Join({.hub = {words[1], words[2]}, .tensors = {tensor}});
+  // A step moves each weight by at most 0.02.
+  auto joined = headwater::Site::Join(
+      {.hub = {words[1], words[2]}, .tensors = {tensor}, .largest_step = 0.02});
   if (!joined.ok()) return Fail(joined.error());
   headwater::Site& site = **joined;
   // This loop has no weight decay.

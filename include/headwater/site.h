@@ -132,6 +132,10 @@ struct SiteOptions {
   bool overlap = false;
   TensorMemory memory = TensorMemory::kUnstated;
   SiteEvents events;
+  // The most that one step changes the parameters, as a root mean square over the whole model. Hubs
+  // refuse an update that is larger than its steps allow. Zero stands for $HEADWATER_LARGEST_STEP,
+  // or else the run's. Join fails if there is neither. docs/recipe.md shows how to find it.
+  double largest_step = 0;
 };
 
 // What a Step does. The ranks of a site must do the same at each step: each asks for its own Plan,

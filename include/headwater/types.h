@@ -48,7 +48,7 @@ enum class Verdict {
   kRefusedStale,        // Its work was too old to be rebased.
   kRefusedClosed,       // Its hub restarted before it was judged.
   kRefusedUpdate,       // Only of an update: its hub refused it, so it is in no delta.
-  kRefusedDiverged,     // It could have taken a weight past the limit.
+  kRefusedDiverged,     // It was larger than its steps allow, or than any weight may be.
   kRefusedRestored,     // Its work is from before `headwater restore`.
   kRefusedQuarantined,  // `headwater quarantine` has named its region.
   kRefusedRevoked,      // It holds work of a site whose credential was revoked.
@@ -59,7 +59,7 @@ enum class Verdict {
 struct Cutback {
   float discount = 1;  // It is more than S versions old.
   float cap = 1;       // Its steps are far slower than its peers'.
-  float limit = 1;     // It is far larger than its peers'.
+  float limit = 1;     // Only in ledgers of releases up to 0.4, for its size.
   std::string reason;  // The same in words. Empty if the work counts in full.
 };
 

@@ -245,7 +245,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Lightning never trains a last batch that is alone in its epoch](lightning-leaves-the-last-batch.md)
 - [With two loaders, Lightning made unrecorded repeats, or left a done batch untrained](lightning-miscounts-two-loaders.md)
 - [A limit that outlasted its peers cut sound work](limit-outlasts-its-peers.md)
-- [A limited site's last steps counted in full (partly open)](limited-site-ends-last.md)
+- [A limited site's last steps counted in full](limited-site-ends-last.md)
 - [A NumPy line search and a loop of two optimizers were taken for each other](line-search-is-refused.md)
 - [Links that fell to a small part of their budget stalled versions](link-falls-without-notice.md)
 - [A region whose link can't carry a sketch loses its work](link-too-thin-for-a-sketch.md)
@@ -703,7 +703,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Each wait for samples skipped a step of the schedule](waits-skip-schedule-steps.md)
 - [After a warm restart of the learning rate, every update was refused](warm-restart-is-refused.md)
 - [Newcomers that warmed up got the run's first site limited](warm-up-limits-first-site.md)
-- [A site that warmed up while its hub was down was limited (open for a schedule that jumps)](warm-up-outlasts-a-crash.md)
+- [A site that warmed up while its hub was down was limited](warm-up-outlasts-a-crash.md)
 - [A Lightning job with weight averaging ends in an error](weight-averaging-ends-in-an-error.md)
 - [A region whose link was widened stayed behind for minutes](widened-link-gets-no-room.md)
 - [`resume` failed at a hub whose worker had lost the WAN](wishes-die-at-a-hub-with-a-cut-stripe.md)
@@ -715,7 +715,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [One wrong checkpoint on two replicas kept a restore from being undone](wrong-checkpoint-blocks-undo.md)
 - [`credentials` called another run's file valid](wrong-credential-is-valid.md)
 - [One site's wrong weight decay ruined the model](wrong-decay-is-not-limited.md)
-- [A rate that went wrong in an outage passed the limit (open if no peer is back, and for some C++ loops)](wrong-rate-hides-in-an-outage.md)
+- [A rate that went wrong in an outage passed the limit](wrong-rate-hides-in-an-outage.md)
 - [A wrong sign that begins late can escape the quarantine (open without a reported loss)](wrong-sign-is-missed.md)
 - [A restart in a run's first rounds could be told that the run was new](young-run-looks-new.md)
 - [Weight decay inside ZeRO was reported by AdamW's rule](zero-hides-its-decay.md)

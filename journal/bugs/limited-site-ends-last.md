@@ -1,4 +1,4 @@
-# A limited site's last steps counted in full (partly open)
+# A limited site's last steps counted in full
 
 **Found by** the last checks of the release. [The fix for next phases](limit-outlasts-its-peers.md) had made it far more likely.
 
@@ -30,3 +30,5 @@ An independent test found two more cases, both older than the fix. No fix was tr
 | One of three has 15 or 20 times the rate | 0.13 to 0.21 | Likely, Adam swings at that rate, and its work is only 5 to 10 times the peers'. A member may have 10 times for good |
 
 **Tests.** `SizeLimit.AWrongRateStaysLimitedIfItsMemberEndsLast` and the four after it, of which three are expected to fail.
+
+**Ended** in 0.5.0. [The recipe](../recipe.md) replaced the size limit, and the tests above went with it.

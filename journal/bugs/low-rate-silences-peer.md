@@ -47,3 +47,5 @@ Going by the first site's course was tried too, since steps that are far too sma
 | Trained, and now on C headers | 0.91 | 4.06, 2.64 | 2.30, 2.91 |
 
 That parts the first two. But a gentle fine-tuning looks just like the mistake, and the high rate destroys what its user meant to keep.
+
+**Ended** in 0.5.0. [The recipe](../recipe.md) replaced the size limit, and the tests above went with it.

@@ -46,3 +46,5 @@ A model that fails a check has no version, so nothing reads it until it is rebui
 
 **What is left.** Work that is no version yet has no digest: the regional model, a sketch, an open delta, and a slice while it is mixed. A flip there acts as a site's wrong update would, and all hubs then apply the same step.
 The regional model is also made from the global one without a check, so a flip between two steps can reach sites until the next step finds it. `MemoryGuess.KnownBugAFlipReachesNoRegionalModel` is expected to fail.
+
+Since 0.5.0, [the recipe](../recipe.md#true-limits) bounds each block of such work. A smaller flip is a limit, and the manual has it.

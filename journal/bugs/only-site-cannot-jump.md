@@ -20,3 +20,5 @@ Believing both would let a miscount of 128 times end a run of 1,000 steps within
 | The loss scatters 16 times less | It needs a reported loss, and dozens of updates to be sure, whose tokens are booked by then |
 
 `status` names such a site at once, and a cap ends the holding back.
+
+**Ended** in 0.5.0. A site with no peer is now believed in the middle of its loop, as [the recipe's entry](../recipe.md#tokens) explains.

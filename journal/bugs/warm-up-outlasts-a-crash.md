@@ -1,4 +1,4 @@
-# A site that warmed up while its hub was down was limited (open for a schedule that jumps)
+# A site that warmed up while its hub was down was limited
 
 **Found by** an independent test of [the fix for wrong rates in an outage](wrong-rate-hides-in-an-outage.md). The bug is older than that fix, whose first form made it far more likely.
 
@@ -28,3 +28,5 @@ Giving the room only to a member whose size was rising needs another stored figu
 That update is the same as one with a wrong rate, and the hub has no other. Peers that left in the last version before the crash also still count as pausing.
 
 **Tests.** `SizeLimit.AnOnlyMemberThatWarmsUpWhileItsJudgeIsDownIsNotLimited` and the four after it. The last two are expected to fail.
+
+**Ended** in 0.5.0. [The recipe](../recipe.md) replaced the size limit, and the tests above went with it.

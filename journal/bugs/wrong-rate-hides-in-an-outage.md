@@ -1,4 +1,4 @@
-# A rate that went wrong in an outage passed the limit (open if no peer is back, and for some C++ loops)
+# A rate that went wrong in an outage passed the limit
 
 **Found by** an independent test of weighing. A delta of 45 times its peers' size ended an outage unlimited, and the versions' error rose from 0.0023 to over 0.05.
 
@@ -33,3 +33,5 @@ In the last row the model was so young that even the wrong steps helped. The lim
 A C++ loop with `overlap` or a stale mirror doesn't show its weights at each step, so its long update is judged as before.
 
 **Tests.** `SizeLimit.ARateThatGoesWrongDoesNotHideInLongWork` and the three after it, of which two are expected to fail. On real hubs, `test_a_rate_that_goes_wrong_in_an_outage_is_limited_once_peers_are_back` passes, and the test after it is expected to fail.
+
+**Ended** in 0.5.0. [The recipe](../recipe.md) replaced the size limit, and the tests above went with it.

@@ -12,6 +12,8 @@ namespace {
 
 // As real loops do, skip a batch whose loss is absurd: its gradient would ruin the moments.
 constexpr float kAbsurdLoss = 20;
+// The most that Adam's step can be, with betas of 0.9 and 0.99.
+constexpr double kStepPerRate = 2.35;
 constexpr std::size_t kFactors = 1U << 16U;
 
 // What a broken site multiplies a value of its gradient by.
@@ -36,6 +38,8 @@ class LanguageModel : public Workload {
 
   [[nodiscard]] std::vector<TensorSpec> tensors() const override { return architecture_.tensors(); }
   std::span<float> weights() override { return weights_; }
+
+  [[nodiscard]] double largest_step() const override { return kStepPerRate * schedule_.peak_rate; }
 
   void Prepare(Break broken) override {
     loss_ = network_.Forward(

@@ -190,7 +190,8 @@ Status Train(const SiteSettings& settings, const Record& record, const JoinFunct
                       .newest_seen = seen,
                       .overlap = true,
                       .memory = TensorMemory::kWeights,
-                      .events = RecordedEvents(record, state)};
+                      .events = RecordedEvents(record, state),
+                      .largest_step = workload.largest_step()};
   options.events.interrupted = [&] { return joining && stopped(); };
   const auto joined = join(std::move(options));
   if (!joined.ok()) return stopped() ? Status() : joined.error();

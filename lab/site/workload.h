@@ -1,6 +1,7 @@
 // What a lab site does in a step.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -29,6 +30,9 @@ class Workload {
   virtual std::span<float> weights() = 0;
   [[nodiscard]] virtual std::uint64_t first_value() const { return 0; }
   [[nodiscard]] virtual std::uint64_t marks() const { return 0; }
+
+  // As in SiteOptions.
+  [[nodiscard]] virtual double largest_step() const { return INFINITY; }
 
   // The part of a step that only reads the weights.
   virtual void Prepare(Break /*broken*/) {}

@@ -26,6 +26,7 @@
 #include "python_device.h"
 #include "raise.h"
 #include "reading.h"
+#include "recipe.h"
 #include "sampler.h"
 #include "termination.h"
 
@@ -93,6 +94,21 @@ class PythonSite {
     constant_facts_[name] = {std::move(aliases), saved};
   }
 
+  void SetLargestStep(double step) { largest_step_ = step; }
+
+  // Before Join, or when the loop has changed.
+  void StateRecipe(const std::vector<PeakTuple>& peaks, const std::vector<SettingTuple>& settings) {
+    if (!site_) {
+      loop_ = RecipeOf(peaks, settings);
+    } else {
+      Follow([&](RecipeCheck& recipe) { return recipe.State(RecipeOf(peaks, settings)); });
+    }
+  }
+
+  void Follow(const std::function<Status(RecipeCheck&)>& change) const {
+    if (const Status status = WithRecipe(*site(), change); !status.ok()) Raise(status.error());
+  }
+
   void SetLaunch(std::uint64_t launch) { launch_ = launch; }
 
   void Join(const std::string& hub, const std::string& credentials, const std::string& name,
@@ -108,7 +124,8 @@ class PythonSite {
                         .launch = launch_,
                         .overlap = overlap,
                         .memory = TensorMemory::kWeights,
-                        .events = events_.Callbacks()};
+                        .events = events_.Callbacks(),
+                        .largest_step = largest_step_};
     if (seen) {
       options.newest_seen = {std::get<0>(*seen), {std::get<1>(*seen), std::get<2>(*seen)}};
       options.lineage = std::get<3>(*seen);
@@ -116,10 +133,11 @@ class PythonSite {
     options.events.interrupted = [this] {
       return GilRelease::Suspended([this] { return PyErr_CheckSignals() != 0 || closed_; });
     };
+    const proto::Recipe* loop = loop_ ? &*loop_ : nullptr;
     site_ = *WithDevice([&] {
-      if (device_) return JoinOnDevice(options, *device_);
+      if (device_) return JoinOnDevice(options, *device_, loop);
       // The wrapper that overlaps has a copy of its own.
-      return overlap ? JoinInPlace(std::move(options)) : Site::Join(std::move(options));
+      return overlap ? JoinInPlace(std::move(options), loop) : Site::Join(std::move(options));
     });
   }
 
@@ -172,6 +190,8 @@ class PythonSite {
   Fingerprints constants_;
   std::map<std::string, ConstantFacts> constant_facts_;
   std::uint64_t launch_ = 0;
+  double largest_step_ = 0;
+  std::optional<proto::Recipe> loop_;
   EventQueue events_;
   std::optional<PythonDevice> device_;
   std::shared_ptr<Site> site_;
@@ -258,6 +278,23 @@ void BindTraining(nb::class_<PythonSite>& site) {
   });
 }
 
+void BindRecipe(nb::class_<PythonSite>& site) {
+  site.def("set_largest_step", &PythonSite::SetLargestStep);
+  site.def("state_recipe", &PythonSite::StateRecipe);
+  site.def("check_rate", [](PythonSite& self, const std::string& optimizer, double rate) {
+    self.Follow([&](RecipeCheck& recipe) { return recipe.BeforeStep(optimizer, rate); });
+  });
+  site.def("allow_edit", [](PythonSite& self, double length) { AllowEdit(*self.site(), length); });
+  site.def("run_settings", [](PythonSite& self) {
+    std::map<std::string, std::string> settings;
+    self.Follow([&](const RecipeCheck& recipe) {
+      settings = SettingsOf(recipe.run());
+      return Status();
+    });
+    return settings;
+  });
+}
+
 void BindState(nb::class_<PythonSite>& site) {
   site.def("version", [](PythonSite& self) { return TupleOf(self.site()->version()); });
   site.def("constants", [](PythonSite& self) { return self.site()->constants(); });
@@ -291,6 +328,7 @@ NB_MODULE(_native, module) {
            nb::keep_alive<0, 1>());
   PythonSampler::Bind(module, Raise);
   BindTraining(site);
+  BindRecipe(site);
   BindState(site);
   BindReading(module);
   nb::class_<Fingerprinter>(module, "Fingerprinter")

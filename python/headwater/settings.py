@@ -7,6 +7,7 @@ from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import SupportsFloat
 
 from headwater import _native
 from headwater.clock import Lead
@@ -28,6 +29,13 @@ class Settings:
     region: str
     newest_seen: Seen | None
     leads: tuple[Lead, ...] = ()
+
+
+def positive(name: str, figure: SupportsFloat | None) -> float:
+    """Zero for None. It may be infinite."""
+    if figure is not None and not (isinstance(figure, SupportsFloat) and float(figure) > 0):
+        raise HeadwaterError(f"{name} is {figure!r:.80}; give a positive number")
+    return float(figure or 0)
 
 
 def find_settings(

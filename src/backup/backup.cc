@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/convert.h"
+#include "base/recipe.h"
 #include "base/try.h"
 #include "models/companion_files.h"
 #include "store/records.h"
@@ -50,6 +51,8 @@ bool MayStartARun(proto::Manifest start) {
       !std::isfinite(progress.steps() + progress.undone_steps() + start.rule().look_ahead())) {
     return false;
   }
+  if (!CheckRecipe(start.recipe()).ok()) return false;
+  start.clear_recipe();
   start.clear_legacy();
   start.clear_rule();
   start.clear_drift();

@@ -146,6 +146,11 @@ Result<proto::Manifest> AskStart(HubChannel& hub, const ClusterConfig& config,
   if (!late->findings().late_constants().tensors().empty())
     *start.mutable_constants() = late->findings().late_constants();
 
+  question.mutable_find()->set_recipe(true);
+  const auto recipe = hub.Ask(question, Answer::kFindings);
+  HW_TRY(recipe);
+  if (recipe->findings().has_recipe()) *start.mutable_recipe() = recipe->findings().recipe();
+
   if (books.entries() > *index) books = Statement();
   HW_TRY(books.ReadOrSkipTo(hub, *index));
   if (books.entries() != *index)

@@ -31,6 +31,7 @@ int Main(int count, char** words) {
   AddLedger(line);
   AddTensorBoard(line);
   AddMembers(line);
+  AddRecipe(line);
   AddQuarantine(line);
   AddAcceptLoss(line);
   AddData(line);

@@ -101,6 +101,8 @@ class Ledger {
   // The run's progress at that version, which fails as Read does, and at the newest.
   [[nodiscard]] Result<Progress> ProgressAt(VersionNumber version) const;
   [[nodiscard]] Progress progress() const { return state_.progress; }
+  // Its `changed_at` is zero until a manifest has set one.
+  [[nodiscard]] const proto::Recipe& recipe() const { return state_.recipe; }
   [[nodiscard]] proto::RunHealth health() const;
   [[nodiscard]] std::uint64_t loss_accepted_at() const { return state_.health.accepted_at(); }
   [[nodiscard]] const Evaluations& evaluations() const { return state_.health.evaluations(); }

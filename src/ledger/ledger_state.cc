@@ -71,6 +71,10 @@ void LedgerState::Take(const proto::Manifest& manifest, const Digest& digest) {
   TakeDrains(drains, manifest);
   revocations.insert(revocations.end(), manifest.revocations().begin(),
                      manifest.revocations().end());
+  if (manifest.has_recipe()) {
+    recipe = manifest.recipe();
+    recipe.set_changed_at(manifest.index());
+  }
   if (manifest.has_restore()) restores.push_back(manifest.version());
   TakeAttested(manifest, attested);
   if (manifest.has_model()) {

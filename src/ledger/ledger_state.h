@@ -46,6 +46,7 @@ struct LedgerState {
   Quarantines quarantines;
   proto::Drains drains;
   std::vector<std::string> revocations;  // In the order of their entries.
+  proto::Recipe recipe;
   data::Positions positions;
 
   std::vector<Chapter> chapters;  // The last may still grow.
@@ -65,7 +66,7 @@ struct LedgerState {
   }
   [[nodiscard]] LedgerIndex IndexOf(VersionNumber version) const;
 
-  friend HW_FIELDS(LedgerState, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u);
+  friend HW_FIELDS(LedgerState, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v);
 };
 
 void TakeAttested(const proto::Manifest& manifest, LedgerState::Attested& attested);

@@ -5,6 +5,7 @@
 
 #include "base/convert.h"
 #include "base/layout.h"
+#include "base/recipe.h"
 #include "base/try.h"
 #include "config/config.h"
 #include "work/figures.h"
@@ -103,6 +104,8 @@ Status LedgerTip::Take(const proto::Manifest& manifest, const Digest& digest) {
       return Refusal(manifest, "has an impossible evaluation");
   }
   HW_TRY(CheckVoters(manifest));
+  if (manifest.has_recipe() && !CheckRecipe(manifest.recipe()).ok())
+    return Refusal(manifest, "has an impossible recipe");
   for (const proto::Version& version : manifest.attested()) {
     if (version.number() < attested || version.number() >= versions) {
       return Refusal(manifest,

@@ -1,5 +1,6 @@
 #include "ledger/orders.h"
 
+#include "base/recipe.h"
 #include "ledger/drains.h"
 
 namespace headwater {
@@ -50,6 +51,10 @@ Record RecordOf(const Order& order, const Ledger& ledger) {
       return {ledger.evaluations().Has(order.evaluation())};
     case Order::kAcceptLoss:
       return {ledger.loss_accepted_at() > order.seen()};
+    case Order::kRecipe:
+      return {Changed(ledger.recipe(), order.recipe()).SerializeAsString() ==
+                  ledger.recipe().SerializeAsString(),
+              ledger.recipe().changed_at()};
     case Order::KIND_NOT_SET:
       break;
   }

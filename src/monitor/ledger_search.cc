@@ -55,6 +55,7 @@ Result<proto::LedgerFindings> Search(const Ledger& ledger, const proto::LedgerQu
   if (query.late_constants() && ledger.TakesConstants()) {
     *found.mutable_late_constants() = ToProto(ledger.constants());
   }
+  if (query.recipe() && ledger.recipe().changed_at() > 0) *found.mutable_recipe() = ledger.recipe();
   if (!query.has_version()) return found;
   if (ledger.version() < query.version()) {
     return Error{ErrorCode::kNotFound,

@@ -80,6 +80,7 @@ Result<Applicant> ReadHello(const proto::Hello& hello, const Identity& credentia
                       .incarnation = hello.incarnation(),
                       .launch = hello.launch()};
   applicant.credential = credential;
+  applicant.recipe = hello.recipe();
   for (const TensorSpec& tensor : applicant.layout->tensors())
     applicant.types.push_back(tensor.dtype);
   applicant.fp32_tensors = CountFp32(applicant.layout->tensors());

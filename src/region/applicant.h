@@ -46,6 +46,7 @@ struct Applicant {
   double upload_s = 0;
   std::uint64_t launch = 0;
   Identity credential;
+  proto::RecipeClaim recipe;
 };
 
 // Whether it has 1 to kMaxSiteNameBytes bytes and no control characters.

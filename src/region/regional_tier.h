@@ -17,6 +17,7 @@
 #include "headwater/types.h"
 #include "numeric/codec.h"
 #include "numeric/tiles.h"
+#include "work/allowance.h"
 #include "work/books.h"
 #include "work/outage.h"
 #include "work/quarantine.h"
@@ -39,7 +40,7 @@ struct ClosedDelta {
   double counted_steps = 0;  // The same, less what the region has cut back.
   double made_up_steps = 0;  // Of `steps`, as in work/step_count.h.
   Stride stride;
-  double weights = 0;  // The root mean square of the region's parameters.
+  Extent allowed;  // By its updates' steps. Zeros if it has none.
   proto::Tally tally;
   // As in proto::DeltaHeader: by the version that updates were trained from, their assumed age.
   std::map<std::uint64_t, std::uint64_t> rebased;
@@ -56,8 +57,9 @@ struct SealedDelta {
   std::vector<Blob> pieces;  // For each shard.
   // What it took out of A, for the prediction: the work without the pieces' noise.
   std::vector<Blob> changes;
-  double squares = 0;    // Of the parameters' work.
-  double alignment = 0;  // As in proto::Drift. The global tier fills in these two.
+  double squares = 0;        // Of the parameters' work.
+  double block_squares = 0;  // Of its largest tile.
+  double alignment = 0;      // As in proto::Drift. The global tier fills in these two.
   proto::Patches patches{};
 };
 
@@ -108,6 +110,7 @@ struct RunView {
   LedgerProgress progress;                                        // The same holds for this.
   std::shared_ptr<const std::vector<proto::DataRecall>> recalls;  // As in proto::Agenda.
   std::shared_ptr<const Quarantines> quarantines;
+  std::shared_ptr<const proto::Recipe> recipe;      // Null while the ledger has none.
   std::shared_ptr<const ForeignWork> foreign_work;  // In the version that was adopted last.
   std::shared_ptr<const Revocations> revocations;   // All that the hub knows of. May be null.
 
@@ -140,7 +143,7 @@ struct RegionView {
   std::uint64_t promised = 0;
   // The last site that came without a model and still waits for one, or zero. The numbers rise.
   std::uint64_t newcomer = 0;
-  // It must also be if the region took work before Grant that the ledger shuts out or limits.
+  // It must also be if the region took work before Grant that the ledger shuts out.
   bool misjudged = false;
   // The versions that sites say they have seen, and that the region doesn't know. See Vouch.
   std::vector<Version> unvouched;
@@ -148,6 +151,7 @@ struct RegionView {
   std::shared_ptr<const proto::DataDemand> demand;  // Null if it has no part in any data set.
   std::shared_ptr<const proto::QuarantineList> quarantines;  // As Ward::wishes.
   RevokedWork revoked;
+  std::shared_ptr<const proto::Recipe> recipe;  // As RecipeKeeper::change.
 };
 
 // At the head. Calls come from the hub's control thread, and none waits for a pass over a vector.

@@ -1,6 +1,7 @@
 // What moves between the parts of the regional tier: sites' updates, and regional models.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -13,6 +14,7 @@
 #include "headwater/types.h"
 #include "proto/common.pb.h"
 #include "proto/data.pb.h"
+#include "work/allowance.h"
 #include "work/health.h"
 
 namespace headwater::regional {
@@ -51,11 +53,13 @@ struct Squares {
   double parameters = 0;
   double buffers = 0;
   proto::Patches patches{};
+  double block = 0;  // Of the largest run of parameters.
 
   Squares& operator+=(const Squares& other) {
     finite = finite && other.finite;
     parameters += other.parameters;
     buffers += other.buffers;
+    block = std::max(block, other.block);
     patches.MergeFrom(other.patches);
     return *this;
   }
@@ -98,8 +102,8 @@ struct SiteUpdate {
   Squares squares;
   std::vector<float> decay;  // These are as in proto::Offer.
   Unit unit = Unit::kUnknown;
-  double usual_squares = 0;  // These two are sums over the ranks.
-  double inherited_squares = 0;
+  Allowance allowance;
+  bool follows_refused = false;
   double step_size = 0;            // The largest of the ranks'.
   std::uint32_t fp32_tensors = 0;  // As in Applicant.
   std::optional<double> loss;      // The mean of the ranks'.

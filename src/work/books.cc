@@ -52,8 +52,6 @@ std::vector<TallyReader::Row> Books::Take(const proto::Judgement& judgement) {
   if (judgement.has_cutback()) cutbacks_[delta] = judgement.cutback();
   if (delta.sequence % kRecentCutbacks == 0 && delta.sequence > 0)
     ForgetCutbacks({delta.region, delta.incarnation, delta.sequence - kRecentCutbacks});
-  if (judgement.has_record()) record_ = judgement.record();
-  for (const auto& each : judgement.tally().records()) site_records_[each.site()] = each.record();
   std::vector<TallyReader::Row> rows = reader_.Read(judgement);
   sites_.resize(names().size());
   for (const TallyReader::Row& row : rows) {

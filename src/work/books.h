@@ -48,11 +48,6 @@ class Books {
   [[nodiscard]] const std::deque<Precedent>& PrecedentsOf(const std::string& site) const {
     return sites_[reader_.Find(site).value()].precedents;
   }
-  // The newest of the region as a whole, and of each site that has one.
-  [[nodiscard]] const std::optional<proto::SizeRecord>& record() const { return record_; }
-  [[nodiscard]] const std::map<std::string, proto::SizeRecord>& site_records() const {
-    return site_records_;
-  }
 
  private:
   struct Updates {
@@ -79,10 +74,8 @@ class Books {
   std::map<std::uint64_t, std::uint64_t> judged_;  // The last sequence of each incarnation.
   std::map<DeltaId, Verdict> turns_;  // The deltas whose verdict differs from the one before.
   std::map<DeltaId, proto::Cutback> cutbacks_;
-  std::optional<proto::SizeRecord> record_;
-  std::map<std::string, proto::SizeRecord> site_records_;
 
-  friend HW_FIELDS(Books, a, b, c, d, e, f, g, h);
+  friend HW_FIELDS(Books, a, b, c, d, e, f);
 };
 
 }  // namespace headwater

@@ -11,11 +11,10 @@
 
 namespace headwater {
 
-inline proto::Cutback MakeCutback(double discount, double cap, double limit) {
+inline proto::Cutback MakeCutback(double discount, double cap) {
   proto::Cutback cutback;
   if (discount < 1) cutback.set_discount(static_cast<float>(discount));
   if (cap < 1) cutback.set_cap(static_cast<float>(cap));
-  if (limit < 1) cutback.set_limit(static_cast<float>(limit));
   return cutback;
 }
 
@@ -25,10 +24,8 @@ inline bool IsCutBack(const proto::Cutback& cutback) { return cutback.ByteSizeLo
 inline std::string Explain(const proto::Cutback& cutback) {
   std::vector<std::string> reasons;
   if (cutback.has_limit()) {
-    reasons.push_back(fmt::format(
-        "limited to {:.2g} of its weight, as it is far larger than its peers' (check the learning "
-        "rate)",
-        cutback.limit()));
+    reasons.push_back(
+        fmt::format("limited to {:.2g} of its weight, for its size", cutback.limit()));
   }
   if (cutback.has_discount()) {
     reasons.push_back(fmt::format(

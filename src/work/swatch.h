@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "proto/common.pb.h"
-#include "work/size_limit.h"
 
 namespace headwater {
 
@@ -29,7 +28,6 @@ struct ForeignWork {
   double step_tokens = 0;  // These two are of their typical site.
   double steps_s = 0;
   std::optional<double> loss;  // The median of those that report one.
-  StepSize size;  // Of their sites' updates, but for regions that are limited. Zeros without any.
 };
 
 class SwatchPlan {

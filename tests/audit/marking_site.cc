@@ -139,7 +139,8 @@ class MarkingSite {
                         .ranks = settings_.ranks,
                         .overlap = settings_.overlap,
                         .memory = TensorMemory::kWeights,
-                        .events = EventsOf(rank)};
+                        .events = EventsOf(rank),
+                        .largest_step = INFINITY};
     for (std::size_t index = 0; index < tensors_.size(); ++index) {
       const bool buffer = index % 2 == 1;
       const std::string name = (buffer ? "counts." : "weights.") + std::to_string(index / 2);

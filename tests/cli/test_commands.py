@@ -51,6 +51,7 @@ COMMANDS = [
     "export",
     "verify",
     "restripe",
+    "recipe",
 ]
 
 

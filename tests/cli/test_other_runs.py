@@ -241,7 +241,9 @@ def test_no_command_takes_a_hub_of_a_sibling_run_for_its_own(trunk, tmp_path):
                 def is_refused(words=(command, folder, *words)):
                     done = call(*words, "--timeout-s=1")
                     assert done.returncode != 0, words
-                    return re.search("now has another run|different starts", done.stdout + done.stderr)
+                    return re.search(
+                        "now has another run|different starts", done.stdout + done.stderr
+                    )
 
                 eventually(is_refused)
 

@@ -89,6 +89,7 @@ def test_a_drained_run_goes_on_with_other_stripes(tmp_path, before, after):
         hubs.site("oslo", "north", values=VALUES)
         hubs.advance("north", 4)
         output("pin", hubs.folder, 3)
+        recipe = output("recipe", hubs.folder, "--rate=0.1")
         stolen = hubs.issue("stolen", "north")
         output("revoke", hubs.folder, "--region=north", "--site=stolen")
         output("drain", hubs.folder)
@@ -118,6 +119,7 @@ def test_a_drained_run_goes_on_with_other_stripes(tmp_path, before, after):
         hubs.serve_all()
         eventually(lambda: all(hubs.status(r).get("version") == old["version"] for r in REGIONS))
         assert objects("ledger", hubs.folder)[: len(ledger)] == ledger
+        assert output("recipe", hubs.folder) == recipe
         assert "`headwater resume`" in call("status", hubs.folder).stdout
         output("resume", hubs.folder, "--timeout-s=120")
         hubs.site("bergen", "north", values=VALUES)

@@ -116,11 +116,11 @@ def words_in(chapter, message="Manifest", file="manifest"):
 
 def test_format_5_has_its_new_fields():
     words = words_in(records_of(HERE / "stored/format-5/chapters/000000.hw"))
-    assert {"record", "records", "outline", "sketch"} - words == set()
+    # Fields 11 and 32 are the size limit's records, which have no name any more.
+    assert {"11", "32", "outline", "sketch"} - words == set()
     assert {"parts", "doubted", "readings", "failed", "retried"} - words == set()
     assert {"slice", "begins_slices", "ends_slices", "restored", "number"} - words == set()
-    assert {"drained", "capped", "reported_from", "limited_steps"} - words == set()
-    assert {"alone", "wrong"} - words == set()
+    assert {"drained", "capped", "reported_from"} - words == set()
     assert (HERE / "stored/format-5/held").read_text() == "3"
 
 

@@ -1,6 +1,5 @@
 """A file that can't be read is not a file that is absent."""
 
-
 import pytest
 from command import output, refusal
 

@@ -312,32 +312,28 @@ TEST_F(SessionTest, TakesAPeersRefusalOfTheFirstOfTwoUpdatesInFlight) {
 }
 
 // Updates are taken, refused or lost at random, and the loop resets some time after a refusal.
-TEST_F(SessionTest, AnOfferNamesTheLargestUpdateBeneathItThatNoHubHasPassed) {
+TEST_F(SessionTest, AnOfferSaysWhetherAnUpdateBeneathItWasRefused) {
   std::mt19937 random(1);
-  double inherited = 0;
+  bool has_refused = false;
   int hub = 1;
   for (int round = 0; round < 500; ++round) {
     session_.OnCall({});
     const std::uint64_t update = session_.BeginSeal({.steps = 1, .tokens = 1});
-    const auto squares = static_cast<double>(1 + random() % 1000);
-    session_.OnMeasured(update, squares);
     session_.OnSealed(update);
-    const double expected = std::exchange(inherited, std::max(inherited, squares));
     const bool resets = session_.reset_due() != 0 && random() % 2 == 0;
     if (resets) session_.OnReset(session_.reset_due());
-    ASSERT_EQ(session_.TakeOffer().value().inherited_squares(), expected) << round;
+    ASSERT_EQ(session_.TakeOffer().value().follows_refused(), has_refused) << round;
     ASSERT_TRUE(*session_.OnCredit(Text{fmt::format("update: {}", update)}));
     const std::string updates = fmt::format("first_update: {0} last_update: {0} ", update);
     if (random() % 2 == 0) {
       Connect(fmt::format("hub_nonce: {}", ++hub));
-    } else if (std::isinf(expected) || random() % 4 == 0) {
+    } else if (has_refused || random() % 4 == 0) {
       IsNews(updates + "refusal: 'it is huge'");
-      inherited = INFINITY;
+      has_refused = true;
     } else {
       IsNews(updates + "delta { sequence: 1 }");
-      inherited = 0;
     }
-    if (resets) inherited = 0;
+    if (resets) has_refused = false;
   }
 }
 

@@ -2,6 +2,7 @@
 // weight. It prints each step's samples, each update's steps, and which updates were applied.
 #include <fmt/format.h>
 
+#include <cmath>
 #include <thread>
 
 #include "base/try.h"
@@ -24,7 +25,8 @@ Status Train(const HubAddress& hub, const std::string& name, std::uint64_t size)
       Site::Join({.hub = hub,
                   .name = name,
                   .tensors = {{{.name = "marks", .shape = {size}}, weights.data(), 0, size}},
-                  .events = events});
+                  .events = events,
+                  .largest_step = INFINITY});
   HW_TRY(site);
   HW_TRY((*site)->ReportDecay({}));
   const auto sampler = (*site)->OpenData({.sets = {{.name = "rows", .size = size}}, .batch = 3});

@@ -105,12 +105,5 @@ TEST_F(SharesTest, ADeltaOlderThanSKeepsItsDiscountEvenAlone) {
   EXPECT_EQ(deltas_[0].cutback().ShortDebugString(), "");
 }
 
-TEST_F(SharesTest, ADeltaFarLargerThanItsPeersIsLimitedAndTheyGainNothing) {
-  for (int version = 0; version < 5; ++version) Cut({Header(0, 400, 4), Header(1, 400, 4)});
-  EXPECT_THAT(Cut({Header(0, 400, 4), Header(1, 400, 4, 1, 10)}),
-              ElementsAre(0.5F, FloatNear(0.05F, 1e-6F)));
-  EXPECT_FLOAT_EQ(deltas_[1].cutback().limit(), 0.1F);
-}
-
 }  // namespace
 }  // namespace headwater

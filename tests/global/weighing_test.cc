@@ -4,6 +4,7 @@
 #include "base/convert.h"
 #include "global/leader/coordinator.h"
 #include "main/known_bug.h"
+#include "work/allowance.h"
 
 namespace headwater {
 namespace {
@@ -52,6 +53,8 @@ class Weighing : public testing::Test {
     delta.set_seconds(steps / 4);
     delta.set_step_seconds(0.25);
     delta.set_drift(size);
+    *delta.mutable_extent() = ToProto(Extent{size, size / 2});
+    *delta.mutable_allowed() = ToProto(Extent{10 * steps, 5 * steps});
     delta.set_length(static_cast<float>(LengthOf(steps, 4)));
     return delta;
   }
@@ -77,6 +80,7 @@ class Weighing : public testing::Test {
       Append(*effects.proposal);
       for (const proto::Judgement& judgement : effects.proposal->judgements()) {
         sealed_[judgement.delta().region()].pop_front();
+        refusals_ += VerdictOf(judgement) == Verdict::kRefusedDiverged ? 1 : 0;
       }
       if (effects.proposal->has_payload()) return *effects.proposal;
     }
@@ -95,6 +99,7 @@ class Weighing : public testing::Test {
   [[nodiscard]] VersionNumber version() const { return ledger_.version().value(); }
 
   proto::Agenda agenda_;
+  std::uint64_t refusals_ = 0;  // For their size.
   Instant now_{1h};
   std::map<RegionId, Instant> silent_until_;
   std::set<RegionId> deserted_;  // Their sites have just left.
@@ -139,27 +144,24 @@ class Weighing : public testing::Test {
 
 const auto kThird = FloatNear(1.0F / 3, 1e-4);
 
-TEST_F(Weighing, ALimitOutlastsAFailover) {
-  Seal(2, 50);
-  for (int version = 0; version < 3; ++version) {
+TEST_F(Weighing, ADeltaThatIsLargerThanItsStepsAllowIsRefusedByAnyLeader) {
+  for (const auto& [whole, block] : {std::pair(41.0, 1.0), {30.0, 21.0}, {NAN, 1.0}}) {
+    Elect();
+    *Seal(2).mutable_extent() = ToProto(Extent{whole, block});
+    const std::uint64_t refused = refusals_;
     Seal(0);
     Seal(1);
-    EXPECT_LT(SharesOf(Next())[2], 0.01);
+    EXPECT_EQ(SharesOf(Next())[2], 0);
+    EXPECT_EQ(refusals_, refused + 1);
+    EXPECT_THAT(SharesOf(Usual()), testing::Each(kThird));
   }
-  Elect();
-  Seal(2, 50);
-  EXPECT_THAT(SharesOf(Next()), ElementsAre(0, 0, FloatNear(0.02 / 3, 1e-4)));
-  EXPECT_THAT(SharesOf(Usual()), testing::Each(kThird));
 }
 
-TEST_F(Weighing, ANewLeaderKnowsThatARegionsPastWasProven) {
-  for (int version = 0; version < 100; ++version) {
-    if (version == 40) Elect();
-    Seal(0, 0.02F);
-    Seal(1, 0.02F);
-    Seal(2);
-    ASSERT_THAT(SharesOf(Next()), testing::Each(kThird)) << version;
-  }
+TEST_F(Weighing, ARegionCountsInFullAtOnceWhateverItsPeersSizeIfItsStepsAllowIts) {
+  Seal(0, 0.02F);
+  Seal(1, 0.02F);
+  Seal(2, 30);
+  EXPECT_THAT(SharesOf(Next()), testing::Each(kThird));
 }
 
 TEST_F(Weighing, ARegionWhoseSitesHaveLeftIsLeftNoRoom) {
@@ -199,18 +201,6 @@ TEST_F(Weighing, ANewLeaderLeavesRoomForRegionsThatWorkAndHaveYetToDeliver) {
   Elect();
   Seal(1);
   EXPECT_THAT(SharesOf(Next()), ElementsAre(0, kThird, 0));
-}
-
-TEST_F(Weighing, AChangeThatOneRegionMakesTwoVersionsEarlyLimitsNobody) {
-  Seal(2, 30);
-  for (int version = 0; version < 2; ++version) {
-    Seal(0);
-    Seal(1);
-    EXPECT_THAT(SharesOf(Next()), ElementsAre(kThird, kThird, 0));
-  }
-  Seal(0, 30);
-  Seal(1, 30);
-  EXPECT_THAT(SharesOf(Next()), testing::Each(kThird));
 }
 
 TEST_F(Weighing, AnOutageEndsInTheMeanOfTheRegionsModelsAndLeavesNoMomentum) {

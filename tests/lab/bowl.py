@@ -15,7 +15,7 @@ for file in sys.argv[1:]:
 
 if not sys.argv[1:]:
     weights = np.zeros_like(BOTTOM)
-    with headwater.ArraySite({"weights": weights}) as site:
+    with headwater.ArraySite({"weights": weights}, largest_step=1) as site:
         for _ in range(100):
             time.sleep(float(os.environ["HEADWATER_LAB_STEP_MS"]) / 1000)
             site.before_update()

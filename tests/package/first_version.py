@@ -17,7 +17,7 @@ with tempfile.TemporaryDirectory() as folder:
         weights = np.zeros(4096, np.float32)
         credentials = run / "credentials/sites/a/site-1.pem"
         with headwater.ArraySite(
-            {"w": weights}, "127.0.0.1:27401", credentials=credentials
+            {"w": weights}, "127.0.0.1:27401", credentials=credentials, largest_step=0.001
         ) as site:
             while site.progress.tokens == 0:
                 site.before_update()

@@ -1,6 +1,7 @@
 """Hubs and sites as processes of their own, on loopback. Tests start their clusters with this."""
 
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -11,6 +12,10 @@ from pathlib import Path
 from command import BIN, REGIONS, eventually, objects, output
 from headwater_lab.running.ports import reserve_ports
 from safetensors import safe_open
+
+# Most tests' loops make steps of any size that shows what they test. Adam's steps follow from its
+# rate, so they are bounded all the same.
+os.environ.setdefault("HEADWATER_LARGEST_STEP", "inf")
 
 
 class Hubs:

@@ -8,14 +8,13 @@ from local_run import PATIENCE_S, LocalRun, step_until
 from open_site import OpenSite
 
 
-# A hub that knows no usual size still refuses 10,000, but not what its codes leave out.
 @pytest.mark.parametrize(("size", "is_lost"), [(100, False), (100, True), (10_000, True)])
 def test_a_huge_step_stays_out_after_a_crash(tmp_path, size, is_lost):
     random = np.random.default_rng(1)
     run = LocalRun(tmp_path / "run", f"{LocalRun.QUICK}\nlan_bits = 5", regions=["north"])
     with run.served_apart() as hubs:
         weights = 0.02 * random.standard_normal(4096, np.float32)
-        site = run.join(OpenSite, {"w": weights})
+        site = run.join(OpenSite, {"w": weights}, largest_step=1e-4)
 
         def step(size=1e-4):
             np.add(weights, size * random.standard_normal(4096, np.float32), out=weights)

@@ -1,4 +1,4 @@
-"""A pause, a restart, an empty disk or a backup frees no site that is limited or in quarantine."""
+"""No pause, restart, empty disk or backup frees a site with huge steps or in quarantine."""
 
 import shutil
 import signal
@@ -24,6 +24,7 @@ class Marker:
         self.site = OpenSite(
             {"marks": self.marks},
             name=f"site-{place}",
+            largest_step=STEP / VALUES**0.5,
             hub=",".join(hubs.site_addresses("north")),
             credentials=hubs.credential(f"site-{place}", "north"),
         )
@@ -53,8 +54,8 @@ def applied(receipt):
     return receipt.verdict == "applied"
 
 
-def limited(receipt):
-    return applied(receipt) and receipt.kept < 0.1
+def too_large(receipt):
+    return "times what its" in receipt.refusal
 
 
 def quarantined(receipt):
@@ -106,14 +107,14 @@ def hubs(tmp_path):
 
 
 @pytest.mark.parametrize("event", [None, Run.restart, Run.replace_disk])
-def test_a_site_stays_limited_while_it_works_alone(hubs, event):
+def test_a_site_stays_refused_while_it_works_alone(hubs, event):
     odd, *peers = hubs.markers
     odd.rate = 1000
-    odd.until(limited, *peers, count=3)
+    odd.until(too_large, *peers, count=3)
     if event:
         event(hubs, odd)
-    odd.until(applied, count=20)
-    odd.until(applied, *peers, count=5)
+    odd.until(too_large, count=20)
+    peers[0].until(applied, odd, count=5)
     assert hubs.exported()[odd.place] < 1 + 2 * STEP * odd.steps
 
 
@@ -129,10 +130,10 @@ def test_a_head_with_an_empty_disk_hands_in_no_work_of_a_quarantined_site(hubs):
     assert hubs.exported()[odd.place] == before
 
 
-def test_a_wrong_weight_decay_is_limited(hubs):
+def test_a_wrong_weight_decay_is_refused(hubs):
     odd, *peers = hubs.markers
     odd.decay = 0.002
-    odd.until(limited, *peers)
+    odd.until(too_large, *peers)
     assert hubs.exported()[-1] > 0.999
 
 

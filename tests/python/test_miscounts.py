@@ -5,7 +5,7 @@ import subprocess
 import time
 
 import pytest
-from known_bug import known_bug
+from headwater import Data
 from local_run import HEADWATER, PATIENCE_S, LocalRun, headwater_command, step_until
 from test_health import Walker, hubs_of
 
@@ -107,13 +107,22 @@ def test_a_site_below_its_cap_loses_no_token_of_its_first_update(tmp_path):
         assert books["applied_tokens"] == 100 * books["applied_steps"]
 
 
-def test_a_site_that_counts_each_token_eight_times_is_booked_at_its_true_count(tmp_path):
+def test_a_site_that_counts_each_token_eight_times_is_booked_at_its_samples_count(tmp_path):
     with LocalRun(tmp_path / "run") as run:
-        sound, odd = Walker(run, 1), Walker(run, 2, 8 * 100, region="south", name="odd")
-        pass_versions([odd, sound], 10)
-        odd.site.leave(PATIENCE_S)
-        books = books_of(run, "odd")
-        with known_bug("a site with eight times the batch sends the same counts"):
+        headwater_command("recipe", run.folder, "--sample-tokens=25")
+        walkers = [Walker(run, 1), Walker(run, 2, 8 * 100, region="south", name="odd")]
+        batches = [iter(each.site.batches(Data("rows", 10**6), 4)) for each in walkers]
+
+        def step():
+            for walker, own in zip(walkers, batches, strict=True):
+                with walker.site.training(next(own)):
+                    walker.step()
+
+        step_until(lambda: walkers[1].site.version.number > 10, step)
+        assert "at most 25 each" in reason_of(run, "south", "odd")
+        for walker in walkers:
+            walker.site.leave(PATIENCE_S)
+            books = books_of(run, walker.site.name)
             assert books["applied_tokens"] == 100 * books["applied_steps"]
 
 
@@ -126,8 +135,7 @@ def test_a_runs_only_site_may_grow_its_batch_at_once(tmp_path):
         pass_versions([only], 10)
         only.site.leave(PATIENCE_S)
         books = books_of(run, "only")
-        with known_bug("a miscount makes the same jump"):
-            assert books["applied_tokens"] > 10 * 100 * books["applied_steps"]
+        assert books["applied_tokens"] > 10 * 100 * books["applied_steps"]
 
 
 @pytest.mark.parametrize(

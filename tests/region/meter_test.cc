@@ -22,6 +22,7 @@ struct Work {
   double took_s = 0;      // If the update isn't sent as soon as it is made.
   std::uint32_t ranks = 1;
   std::uint64_t session = 1;
+  std::int64_t samples = 0;  // That it has leased.
 };
 
 class MeterTest : public testing::Test {
@@ -37,6 +38,10 @@ class MeterTest : public testing::Test {
                       .seconds = work.took_s > 0 ? work.took_s : work.seconds,
                       .squares = {.parameters = work.real_steps > 0 ? work.real_steps : steps},
                       .unit = Unit::kTokens};
+    if (work.samples > 0) {
+      update.trained.emplace_back().add_places(0);
+      update.trained.back().add_places(work.samples);
+    }
     meter.Count(update, clocks_[site] += FromSeconds(work.seconds));
     return update;
   }
@@ -132,7 +137,7 @@ TEST_F(MeterTest, NorDoesARestartOfTheHubEvenWithNoOtherSite) {
   EXPECT_EQ(Train(50, kMiscount).tokens, 1024);
 }
 
-TEST_F(MeterTest, AnOnlySitesJumpCountsIfItsStepsTakeLonger) {
+TEST_F(MeterTest, AnOnlySitesJumpCounts) {
   peers.clear();
   Train(20);
   // The step time that it reports is a mean, which lags.
@@ -141,12 +146,21 @@ TEST_F(MeterTest, AnOnlySitesJumpCountsIfItsStepsTakeLonger) {
     ASSERT_EQ(Train(1, larger).tokens, 1024 * 16) << round;
   EXPECT_EQ(StatusOf("odd").reason, "");
   larger.step_tokens *= 16;
-  EXPECT_EQ(Train(100, larger).tokens, 1024 * 16);
+  EXPECT_EQ(Train(1, larger).tokens, 1024 * 256);
 }
 
 TEST_F(MeterTest, TheSameJumpIsHeldBackBesidePeers) {
   Train(20);
   EXPECT_EQ(Train(100, {.step_tokens = 512 * 16, .seconds = 2}).tokens, 1024);
+}
+
+TEST_F(MeterTest, LeasedSamplesBoundACountFromTheFirstStepAndVouchForAJump) {
+  proto::Recipe recipe;
+  recipe.set_sample_tokens(128);
+  meter.SetRecipe(recipe);
+  EXPECT_EQ(Train(20, {.step_tokens = 512 * 8, .samples = 8}).tokens, 1024);
+  EXPECT_THAT(StatusOf("odd").reason, HasSubstr("at most 128 each"));
+  EXPECT_EQ(Train(1, {.step_tokens = 512 * 128, .samples = 8 * 128}).tokens, 1024 * 128);
 }
 
 TEST_F(MeterTest, StepsThatMoveNothingCountAtTheEarlierPace) {

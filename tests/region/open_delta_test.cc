@@ -6,8 +6,6 @@
 #include <deque>
 #include <random>
 
-#include "main/known_bug.h"
-
 namespace headwater::regional {
 namespace {
 
@@ -164,14 +162,21 @@ TEST_F(OpenDeltaTest, WorkThatIsTooOldForTheRunDoesNotJoinThatOfARegionThatIsBeh
   EXPECT_EQ(Round({UpdateOf("sound", 50)}, 50)[0].refusal, "");
 }
 
-TEST_F(OpenDeltaTest, AFarLargerUpdateIsLimitedOutsideTheWhitening) {
-  EXPECT_EQ(Round({UpdateOf("sound", 0, 1e-5), UpdateOf("bad", 0)}, 0)[1].share, 0.5F);
-  delta_.SetWeights(0.1);
-  const auto outcomes = Round({UpdateOf("sound", 0), UpdateOf("bad", 0, 20e-3)}, 0);
-  EXPECT_EQ(outcomes[0].share, 0.5F);
-  EXPECT_FLOAT_EQ(outcomes[1].share, 0.025F);
-  EXPECT_FLOAT_EQ(outcomes[1].cutback.limit(), 0.05F);
-  EXPECT_EQ(plain_, (std::vector{false, true}));
+TEST_F(OpenDeltaTest, AnUpdateThatIsLargerThanItsStepsAllowIsRefusedAndItsSamplesAreNotDone) {
+  std::vector updates{UpdateOf("sound", 0), UpdateOf("bad", 0, 0.05)};
+  for (SiteUpdate& update : updates) {
+    update.allowance = {.steps = 2e-3};
+    proto::Trained& samples = update.trained.emplace_back();
+    samples.add_places(update.site == "bad" ? 8 : 0);
+    samples.add_places(8);
+  }
+  const std::vector<UpdateOutcome> outcomes = Round(updates, 0);
+  EXPECT_EQ(outcomes[0].share, 1);
+  EXPECT_THAT(outcomes[1].refusal, HasSubstr("16.7 times what its 2 steps allow"));
+  EXPECT_TRUE(outcomes[1].trained.empty());
+  const ClosedDelta closed = delta_.Close(0);
+  EXPECT_THAT(closed.tally.trained().at(0).places(), testing::ElementsAre(0, 8));
+  EXPECT_DOUBLE_EQ(closed.allowed.whole, 4 * Allowance::kRoom * 2e-3 * 32);
 }
 
 TEST_F(OpenDeltaTest, TheTallySaysWhichSamplesAndTokensWereDiscountedForTheirAge) {
@@ -184,6 +189,12 @@ TEST_F(OpenDeltaTest, TheTallySaysWhichSamplesAndTokensWereDiscountedForTheirAge
   ASSERT_EQ(tally.trained(0).discounted_size(), 1);
   EXPECT_EQ(tally.trained(0).discounted(0).discount(), 0.25F);
   EXPECT_EQ(data::Ranges(tally.trained(0).discounted(0).places()), data::Ranges(data::Span{8, 16}));
+}
+
+TEST_F(OpenDeltaTest, AnUpdateOnTopOfOneThatAnEarlierHubRefusedIsRefused) {
+  SiteUpdate update = UpdateOf("site", 0);
+  update.follows_refused = true;
+  EXPECT_THAT(Round({update}, 0)[0].refusal, HasSubstr("on top of"));
 }
 
 TEST_F(OpenDeltaTest, SitesThatReturnOneByOneAddTheProgressOfAnOutageOnce) {
@@ -210,16 +221,17 @@ TEST_F(OpenDeltaTest, ASiteThatIsLaterByHalfOfTheOutageDoesNotAddItAgain) {
 TEST_F(OpenDeltaTest, SitesThatAreKnownToReturnWaitForEachOtherAndCountInFull) {
   Round({UpdateOf("first", 50), UpdateOf("second", 50)}, 50);
   const std::vector both{LongUpdateOf("first"), LongUpdateOf("second")};
-  EXPECT_EQ(delta_.FindSuspects(std::span(both).first(1), {}, {}), std::vector{true});
-  EXPECT_EQ(delta_.FindSuspects(both, {}, {}), (std::vector{false, false}));
+  EXPECT_TRUE(delta_.AwaitsPeers(both[0], std::span(both).first(1), {}));
+  for (const SiteUpdate& update : both) EXPECT_FALSE(delta_.AwaitsPeers(update, both, {}));
   for (const SiteUpdate& update : both) EXPECT_FLOAT_EQ(Round({update}, 50)[0].share, 0.5F);
 }
 
 TEST_F(OpenDeltaTest, AnUpdateOnTopOfARefusedOneIsNotHeldForItsPeers) {
   Round({UpdateOf("first", 50), UpdateOf("second", 50)}, 50);
-  ASSERT_EQ(delta_.FindSuspects(std::vector{LongUpdateOf("first")}, {}, {}), std::vector{true});
+  const std::vector alone{LongUpdateOf("first")};
+  ASSERT_TRUE(delta_.AwaitsPeers(alone[0], alone, {}));
   Round({UpdateOf("first", 0)}, 50);
-  EXPECT_EQ(delta_.FindSuspects(std::vector{LongUpdateOf("first")}, {}, {}), std::vector{false});
+  EXPECT_FALSE(delta_.AwaitsPeers(alone[0], alone, {}));
 }
 
 TEST_F(OpenDeltaTest, ASiteThatMissedTheEndOfAnOutageIsOlderByItsLength) {

@@ -270,8 +270,8 @@ class UnrulySites {
     offer.set_step_seconds(Figure(0.05F));
     offer.set_noise(Figure(0));
     offer.set_loss(Figure(2));
-    offer.set_usual_squares(Figure(0));
-    offer.set_inherited_squares(Figure(0));
+    offer.mutable_allowance()->set_steps(Figure(1e6));
+    offer.mutable_allowance()->set_edits(Figure(0));
     offer.set_step_size(offer.loss());
     for (std::uint64_t left = Count(2) % 8; left > 0; --left) offer.add_decay(Figure(0));
     proto::Trained& trained = *offer.add_trained();

@@ -46,7 +46,7 @@ void CheckShare(const proto::Judgement& judgement, const ClosedDelta& work,
                 std::optional<double>& usual) {
   if (work.tokens == 0) return;
   const Cutback cutback = FromProto(judgement.cutback());
-  const double in_full = judgement.share() / (cutback.discount * cutback.cap * cutback.limit);
+  const double in_full = judgement.share() / (cutback.discount * cutback.cap);
   const double for_token = in_full * work.steps / static_cast<double>(work.tokens);
   World::Require(std::abs(for_token / usual.value_or(for_token) - 1) < kTolerance,
                  "a delta's share is not that of its tokens and its cutbacks");
@@ -89,7 +89,7 @@ void CheckMean(const proto::Manifest& manifest, const Outage& last) {
   for (const proto::Judgement& judgement : manifest.judgements()) {
     if (!judgement.applied()) continue;
     const Cutback cutback = FromProto(judgement.cutback());
-    total += judgement.share() / (cutback.discount * cutback.limit);
+    total += judgement.share() / cutback.discount;
     const std::uint64_t base =
         judgement.has_trained_from() ? judgement.trained_from() : judgement.base();
     goes_on = goes_on || base < last.version;

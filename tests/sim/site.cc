@@ -13,6 +13,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kHeartbeatEvery = 500ms;
+// Every site warms up by hand to this rate, which its optimizer doesn't tell.
+constexpr double kPeakRate = 0.01;
+constexpr double kWarmUpSteps = 40;
 constexpr Duration kTick = 50ms;  // On average.
 
 }  // namespace
@@ -113,7 +116,11 @@ void SimSite::Start(Rank& rank) {
   }
   rank = {.id = hello.session()};
   checker_.credentials().OnStarted(name_, rank.id);
-  rank.session.emplace(std::move(hello), newest_seen_);
+  proto::Recipe own;
+  own.set_author(name_);
+  own.set_largest_step(1);
+  own.add_ceilings()->set_optimizer("SGD");
+  rank.session.emplace(std::move(hello), newest_seen_).recipe() = RecipeCheck(own, true);
   for (Rank& each : ranks_) each.vote.reset();
 }
 
@@ -161,11 +168,14 @@ void SimSite::Talk(Rank& rank) {
     offer->set_step_seconds(ToSeconds(step_));
     *wire.up.emplace_back().mutable_offer() = *std::move(offer);
   }
-  if (session.stock().TakeHurry() || world_.now() >= rank.next_heartbeat) {
+  const bool hurries = session.recipe().TakeHurry();
+  if (session.stock().TakeHurry() || hurries || world_.now() >= rank.next_heartbeat) {
     rank.next_heartbeat = world_.now() + kHeartbeatEvery;
     proto::Heartbeat& heartbeat = *wire.up.emplace_back().mutable_heartbeat();
     heartbeat.set_step_seconds(ToSeconds(step_));
     if (auto claim = session.stock().Claim()) *heartbeat.mutable_claim() = *std::move(claim);
+    if (auto claim = session.recipe().TakeNewClaim())
+      *heartbeat.mutable_recipe() = *std::move(claim);
   }
   for (const Fates::News& news : session.TakeNews()) {
     if (const auto* receipt = std::get_if<Receipt>(&news)) checker_.OnReceipt(rank.id, *receipt);
@@ -187,6 +197,7 @@ void SimSite::Take(Rank& rank, const proto::ToSite& message) {
   bool sound = !message.has_refusal() || message.refusal().name_in_use();
   if (message.has_welcome()) sound = session.OnWelcome(message.welcome()).ok();
   if (message.has_crew()) session.OnCrew(message.crew());
+  if (message.has_recipe()) session.recipe().Hear(message.recipe());
   if (message.has_call()) session.OnCall(message.call());
   if (message.has_peer_offered()) session.OnPeerOffered();
   if (message.has_receipt()) sound = session.OnReceipt(message.receipt()).ok();
@@ -215,6 +226,7 @@ void SimSite::Train(Rank& rank) {
   Session& session = rank.session.value();
   if (!session.has_model() || world_.now() < rank.busy_until) return;
   if (const std::optional<Plan> plan = std::exchange(rank.plan, std::nullopt)) {
+    KeepToRecipe(rank);
     if (rank.work.steps++ == 0) rank.work.first_step = plan->step;
     rank.work.tokens += step_tokens_;
     if (!rank.loader && IndexOf(rank) < loaders_) rank.loader.emplace(data_, session);
@@ -231,6 +243,18 @@ void SimSite::Train(Rank& rank) {
     session.OnPlan();
     rank.vote = {session.wants_seal(), session.reset_due()};
   }
+}
+
+void SimSite::KeepToRecipe(Rank& rank) {
+  Session& session = rank.session.value();
+  RecipeCheck& recipe = session.recipe();
+  World::Require(recipe.run().largest_step() == 1, "a site has a model, and not the run's recipe");
+  const double rate = kPeakRate * std::min(1.0, (session.progress().steps + 1) / kWarmUpSteps);
+  const Status allowed = recipe.BeforeStep("SGD", rate);
+  if (!allowed.ok()) world_.Trace(0, "== site " + name_ + ": " + allowed.error().message);
+  World::Require(allowed.ok(), "the recipe stopped a sound site");
+  proto::Allowance& allowance = rank.work.allowance;
+  allowance.set_steps(allowance.steps() + *recipe.CountStep(step_tokens_));
 }
 
 void SimSite::Agree() {

@@ -70,6 +70,7 @@ class SimSite {
   void Talk(Rank& rank);
   void Take(Rank& rank, const proto::ToSite& message);
   void Train(Rank& rank);
+  void KeepToRecipe(Rank& rank);
   void Agree();
   [[nodiscard]] Duration Pause() const;
   void Leave(Rank& rank);

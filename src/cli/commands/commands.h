@@ -30,6 +30,7 @@ void AddTensorBoard(CommandLine& line);
 void AddMembers(CommandLine& line);
 void AddQuarantine(CommandLine& line);
 void AddAcceptLoss(CommandLine& line);
+void AddRecipe(CommandLine& line);
 void AddData(CommandLine& line);
 void AddExport(CommandLine& line);
 void AddBackup(CommandLine& line);

@@ -34,16 +34,6 @@ ByteView CodedVector::run(std::size_t index) const {
   return ByteView(bytes_).subspan(offsets_[index], offsets_[index + 1] - offsets_[index]);
 }
 
-double CodedVector::SquaresOfParameters() const {
-  double sum = 0;
-  for (std::size_t index = 0; index < runs() && !holds_buffers(index); ++index) {
-    const Result<double> squares = Inspect(run(index), runs_[index].count);
-    if (!squares.ok()) return std::numeric_limits<double>::infinity();
-    sum += *squares;
-  }
-  return sum;
-}
-
 void CodedVector::Apply(std::size_t index, std::span<float> model) const {
   if (!holds_buffers(index)) return AddDecoded(run(index), 1, model);
   const TileScratch writes(model.size());

@@ -36,9 +36,6 @@ class CodedVector {
     return {places_[index], runs_[index].count};
   }
 
-  // Infinite if any of them isn't finite.
-  [[nodiscard]] double SquaresOfParameters() const;
-
   // For a model's difference: adds a run of parameters to `model`, or writes one of buffers.
   void Apply(std::size_t index, std::span<float> model) const;
   // These two are for some runs of a lossless model. The second is DigestOfHeld.

@@ -14,6 +14,7 @@
 
 #include "client/site/packing.h"
 #include "headwater/site.h"
+#include "proto/recipe.pb.h"
 
 namespace headwater {
 
@@ -63,6 +64,7 @@ class Device {
 
 // Site::Join, for parameters that have no `data` since `device` holds them. Buffers stay on the
 // host. `device` must outlive the site.
-Result<std::unique_ptr<Site>> JoinOnDevice(const SiteOptions& options, Device& device);
+Result<std::unique_ptr<Site>> JoinOnDevice(const SiteOptions& options, Device& device,
+                                           const proto::Recipe* loop = nullptr);
 
 }  // namespace headwater

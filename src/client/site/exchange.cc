@@ -83,9 +83,6 @@ std::future<void> Exchange::Seal(const Work& work, bool hurry) {
         OnSealed(update, codes);
       });
       sealed->set_value();
-      const double steps = std::max(1.0, static_cast<double>(work.steps - work.empty_steps));
-      const double squares = codes->SquaresOfParameters() / (steps * steps);
-      Update([&](Session& later) { later.OnMeasured(update, squares); });
     });
     return sealed->get_future();
   });
@@ -112,6 +109,13 @@ void Exchange::SetPace(double step_s) {
 Exchange::ClaimIfDue::~ClaimIfDue() {
   if (!exchange.session_.stock().TakeHurry()) return;
   exchange.link_.Post([to = &exchange] { to->SendHeartbeat(); });
+}
+
+Status Exchange::WithRecipe(const std::function<Status(RecipeCheck&)>& change) {
+  const std::scoped_lock lock(mutex_);
+  Status status = change(session_.recipe());
+  if (session_.recipe().TakeHurry()) link_.Post([this] { SendHeartbeat(); });
+  return status;
 }
 
 void Exchange::SendHeartbeat() {
@@ -142,6 +146,8 @@ proto::Heartbeat Exchange::Heartbeat() {
   heartbeat.set_step_seconds(step_s_);
   const std::scoped_lock lock(mutex_);
   if (auto claim = session_.stock().Claim()) *heartbeat.mutable_claim() = *std::move(claim);
+  if (auto claim = session_.recipe().TakeNewClaim())
+    *heartbeat.mutable_recipe() = *std::move(claim);
   return heartbeat;
 }
 
@@ -173,6 +179,11 @@ Status Exchange::Dispatch(std::size_t part, const proto::ToSite& frame, ByteView
     case proto::ToSite::kConstants:
       Update([&](Session& session) { session.OnConstants(frame.constants()); });
       return {};
+    case proto::ToSite::kRecipe:
+      return WithRecipe([&](RecipeCheck& recipe) {
+        recipe.Hear(frame.recipe());
+        return Status();
+      });
     case proto::ToSite::kAsk:
       return OnAsk(part, frame.ask());
     case proto::ToSite::kModel:
@@ -475,9 +486,7 @@ void Exchange::PassOn(Fate fate) {
 }
 
 void Exchange::WarnOf(const char* what, std::uint64_t update, const Cutback& cutback) {
-  const bool limited = cutback.limit < 1;
-  if (!limited && cutback.discount * cutback.cap > kWorthAWarning) return;
-  if (!IsDue(limited ? warn_of_limit_at_ : warn_of_pace_at_)) return;
+  if (cutback.discount * cutback.cap > kWorthAWarning || !IsDue(warn_of_pace_at_)) return;
   Log(true, fmt::format("{} {} was {}", what, update, cutback.reason));
 }
 

@@ -55,6 +55,8 @@ class Exchange final : private HubLink::Handler {
         &mutex_, [](std::mutex* mutex) { mutex->lock(); });
     work();
   }
+  // For any thread.
+  Status WithRecipe(const std::function<Status(RecipeCheck&)>& change);
   // Returns when the view may have changed, or after a tenth of a second.
   void WaitForNews();
 
@@ -141,7 +143,6 @@ class Exchange final : private HubLink::Handler {
   std::optional<Instant> uploading_since_;  // An update.
   Duration upload_took_{};                  // As in proto::Hello.
   bool leaving_ = false;
-  Instant warn_of_limit_at_;
   Instant warn_of_pace_at_;
   Instant warn_of_loss_at_;
   Instant warn_of_refusal_at_;

@@ -6,12 +6,14 @@
 #include <memory>
 #include <optional>
 
+#include "client/site/recipe_check.h"
 #include "headwater/site.h"
 
 namespace headwater {
 
 // Site::Join, with no further copy of the tensors. The calls below are for such a site.
-Result<std::unique_ptr<Site>> JoinInPlace(SiteOptions options);
+// With the `loop`'s optimizers and settings, the wrapper must call RecipeCheck::BeforeStep.
+Result<std::unique_ptr<Site>> JoinInPlace(SiteOptions options, const proto::Recipe* loop = nullptr);
 
 // Whether another rank has offered an update, as it does when it leaves, and this one has no part
 // of it.
@@ -20,6 +22,9 @@ bool IsAwaited(const Site& site);
 void SealIfAwaited(Site& site);
 // Adds to the sum of the steps' mean squares. With `overlap`, the site can't measure its steps.
 void ReportStepSquares(Site& site, double squares);
+Status WithRecipe(Site& site, const std::function<Status(RecipeCheck&)>& change);
+// The next update also holds a declared edit, of this length over this rank's values.
+void AllowEdit(Site& site, double length);
 // Why the hub has refused the sampler's site for good, if it has. This is for any site.
 std::optional<Error> RefusalOf(const Sampler& sampler);
 // Whether the site's last update was refused only for samples that have failed. Leave doesn't

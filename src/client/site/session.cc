@@ -35,6 +35,7 @@ proto::Hello Session::Hello() const {
   if (newest_offer_) *hello.mutable_newest() = newest_news_;
   if (earlier_news_ && !earlier_news_->refusal().empty())
     *hello.mutable_refused_before() = *earlier_news_;
+  *hello.mutable_recipe() = recipe_.Claim();
   fates_.Describe(hello);
   return hello;
 }
@@ -54,6 +55,7 @@ Status Session::OnWelcome(const proto::Welcome& welcome) {
   connected_ = true;
   run_has_begun_ = run_has_begun_ || welcome.run_has_begun();
   stock_.OnConnected(true);
+  recipe_.OnWelcome();
   hub_nonce_ = welcome.hub_nonce();
   bits_ = welcome.bits();
   model_bits_ = welcome.model_bits();
@@ -155,6 +157,7 @@ Status Session::CheckModel(const proto::Model& model) const {
 
 std::uint64_t Session::OnModel(const proto::Model& model) {
   held_ = model.label();
+  recipe_.SetProgress(newest_progress().steps);
   newest_ = FromProto(model.label().version());
   settled_ = std::max({settled_, abandoned_, model.settled_update()});
   return settled_;
@@ -195,6 +198,7 @@ std::uint64_t Session::BeginSeal(const Work& work) {
     offer.add_decay(work.empty_steps > 0 ? std::min(share, static_cast<float>(offer.steps()))
                                          : share);
   }
+  *offer.mutable_allowance() = work.allowance;
   offer.set_seconds(work.seconds);
   offer.set_noise(work.noise);
   offer.set_step_size(std::sqrt(work.step_squares / std::max<double>(1, offer.steps())));
@@ -205,7 +209,8 @@ std::uint64_t Session::BeginSeal(const Work& work) {
   offer.mutable_batches()->Add(work.batches.begin(), work.batches.end());
   *offer.mutable_trained() = stock_.OnSeal(updates_);
   fates_.OnSealed(updates_);
-  lineage_.OnSeal(recovered_from_);
+  recipe_.OnSeal(updates_);
+  sealed_after_ = recovered_from_;
   newest_news_.Clear();
   next_name_.PutIn(newest_news_);
   heard_of_ = next_name_;
@@ -223,7 +228,7 @@ std::optional<proto::Offer> Session::TakeOffer() {
   if (!called_ || sealing_ || (!untaken_ && !out_of_work_ && !declines_)) return std::nullopt;
   called_ = false;
   awaits_credit_ = untaken_.has_value();
-  if (untaken_) lineage_.Describe(*untaken_);
+  if (untaken_) untaken_->set_follows_refused(last_refused_ > sealed_after_);
   if (untaken_ && !untaken_->decay().empty()) {
     untaken_->mutable_decay()->Resize(hello_.model().tensors_size(), 0);
   }
@@ -255,7 +260,6 @@ void Session::TakeReceipt(const proto::Receipt& receipt) {
   if (WasSpoiled(receipt.refusal())) stock_.OnSpoiled(receipt.first_update());
   if (last == updates_) untaken_.reset();
   fates_.OnReceipt(receipt);
-  lineage_.OnReceipt(receipt);
 }
 
 void Session::OnJudged(const proto::Judged& judged) {
@@ -273,8 +277,11 @@ void Session::OnPast(const proto::Past& past) {
 std::vector<Fates::News> Session::TakeNews() {
   std::vector<Fates::News> news = fates_.TakeNews();
   for (const Fates::News& each : news) {
-    if (const auto* fate = std::get_if<Fate>(&each))
-      stock_.OnFate(fate->first_update, fate->last_update, fate->verdict == Verdict::kApplied);
+    const auto* fate = std::get_if<Fate>(&each);
+    if (fate == nullptr) continue;
+    stock_.OnFate(fate->first_update, fate->last_update, fate->verdict == Verdict::kApplied);
+    recipe_.SetProgress(newest_progress().steps);
+    recipe_.OnFate(fate->last_update);
   }
   return news;
 }
@@ -300,7 +307,6 @@ bool Session::OnApplied(const Restore& restore) {
   if (!before) shown_restore_ = restore;
   if (!before || before->version == restore.version) return false;
   must_reset_ = true;
-  lineage_.OnRestore();
   return true;
 }
 

@@ -11,7 +11,7 @@
 
 #include "base/update_name.h"
 #include "client/site/fates.h"
-#include "client/site/lineage.h"
+#include "client/site/recipe_check.h"
 #include "client/site/stock.h"
 #include "headwater/result.h"
 #include "headwater/site.h"
@@ -32,7 +32,8 @@ struct Work {
   Unit unit = Unit::kTokens;
   double loss_sum = 0;
   std::uint64_t losses = 0;
-  double step_squares = 0;   // The sum of the steps' mean squares, as far as those are known.
+  double step_squares = 0;  // The sum of the steps' mean squares, as far as those are known.
+  proto::Allowance allowance;
   std::vector<float> decay;  // These two are as in proto::Offer.
   std::vector<std::uint32_t> batches;
 };
@@ -69,7 +70,6 @@ class Session {
   // Numbers an update.
   std::uint64_t BeginSeal(const Work& work);
   void OnSealed(std::uint64_t update);
-  void OnMeasured(std::uint64_t update, double squares) { lineage_.OnMeasured(update, squares); }
   // The loop has ended, and has no work left to seal.
   void OnLastWorkSealed() { out_of_work_ = true; }
   // The answer to the open Call, once there is one.
@@ -85,6 +85,7 @@ class Session {
   // Each receipt and each fate comes once.
   std::vector<Fates::News> TakeNews();
 
+  RecipeCheck& recipe() { return recipe_; }
   Stock& stock() { return stock_; }
   [[nodiscard]] const Stock& stock() const { return stock_; }
 
@@ -166,9 +167,10 @@ class Session {
 
   std::uint64_t last_refused_ = 0;
   std::uint64_t recovered_from_ = 0;  // The weights have been reset since this update.
+  std::uint64_t sealed_after_ = 0;    // What that was when the newest update was sealed.
   UpdateName next_name_;
   Fates fates_;
-  Lineage lineage_;
+  RecipeCheck recipe_;
   Stock stock_{hello_.session()};
 };
 

@@ -17,10 +17,12 @@
 #include "client/site/exchange.h"
 #include "client/site/exit.h"
 #include "client/site/host_arithmetic.h"
+#include "client/site/own_recipe.h"
 #include "client/site/pace.h"
 #include "client/site/peers.h"
 #include "client/site/site_sampler.h"
 #include "client/site/step_gauge.h"
+#include "work/allowance.h"
 #include "work/health.h"
 #include "work/outage.h"
 
@@ -80,10 +82,11 @@ Status CheckUnit(Unit own, Unit run) {
 class TrainingSite final : public Site {
  public:
   TrainingSite(SiteOptions options, TlsContext tls, AddressBook addresses, const Layout& layout,
-               Packing packing, std::unique_ptr<Arithmetic> arithmetic)
+               Packing packing, std::unique_ptr<Arithmetic> arithmetic, RecipeCheck recipe)
       : events_(std::move(options.events)),
         overlap_(options.overlap),
         tensors_(options.tensors.size()),
+        rounding_(RoundingOf(options.tensors)),
         arithmetic_(*arithmetic) {
     for (std::size_t index = 0; index < tensors_; ++index) {
       in_layout_.push_back(packing.index_in_layout(index));
@@ -93,9 +96,10 @@ class TrainingSite final : public Site {
     if (const auto digest = options.ranks == 1 ? weights_->DigestOfModel() : std::nullopt) {
       *hello.mutable_weights() = ToProto(*digest);
     }
-    exchange_ = std::make_unique<Exchange>(
-        std::move(tls), std::move(addresses),
-        Session(std::move(hello), options.newest_seen, options.lineage), *weights_, events_);
+    Session session(std::move(hello), options.newest_seen, options.lineage);
+    session.recipe() = std::move(recipe);
+    exchange_ = std::make_unique<Exchange>(std::move(tls), std::move(addresses), std::move(session),
+                                           *weights_, events_);
   }
 
   // A forked child has none of the exchange's threads, and would wait for them for ever.
@@ -115,6 +119,21 @@ class TrainingSite final : public Site {
 
   void AddStepSquares(double squares) {
     if (std::isfinite(squares)) work_.step_squares += squares;
+  }
+
+  Status WithRecipe(const std::function<Status(RecipeCheck&)>& change) {
+    std::string differences;
+    HW_TRY(exchange_->WithRecipe([&](RecipeCheck& recipe) {
+      differences = recipe.TakeDifferences();
+      return change(recipe);
+    }));
+    if (!differences.empty() && events_.on_log)
+      events_.on_log(true, "this site differs from the run's recipe: " + differences);
+    return {};
+  }
+
+  void AllowEdit(double length) {
+    if (length > 0) work_.allowance.set_edits(work_.allowance.edits() + length);
   }
 
   void AsLibrary(const std::function<void()>& work) {
@@ -139,7 +158,7 @@ class TrainingSite final : public Site {
     }));
     Reset();
     joined_at_ = stepped_at_ = Clock::now();
-    return {};
+    return WithRecipe(&RecipeCheck::Check);
   }
 
   // Empty unless the hub has refused this site's.
@@ -169,6 +188,13 @@ class TrainingSite final : public Site {
     if (left_) return Error{ErrorCode::kInvalid, "this site has left; join again to train on"};
     if (std::optional<Error> refusal = Refusal()) return *refusal;
     if (tokens > 0) HW_TRY(CheckUnit(unit_, progress().unit));
+    HW_TRY(WithRecipe([&](RecipeCheck& recipe) -> Status {
+      const Result<double> largest = recipe.CountStep(tokens);
+      HW_TRY(largest);
+      work_.allowance.set_steps(work_.allowance.steps() + *largest);
+      work_.allowance.set_step(std::max(work_.allowance.step(), *largest));
+      return {};
+    }));
     const Stopwatch stopwatch(inside_);
     const Duration took = stopwatch.started - std::exchange(stepped_at_, stopwatch.started);
     if (tokens > 0) exchange_->SetPace(pace_.Add(ToSeconds(took)));
@@ -352,11 +378,17 @@ class TrainingSite final : public Site {
     weights_->Reset();
     AfterWriting();
     long_update_ = 0;
+    sealed_.Clear();
     StartNewWork();
   }
 
   void Seal(bool overlap) {
     weights_->BeginSeal({static_cast<double>(Widths().first)});
+    proto::Allowance& allowance = work_.allowance;
+    allowance.set_steps(allowance.steps() + Allowance::kCarried * sealed_.steps());
+    allowance.set_edits(allowance.edits() + Allowance::kCarried * sealed_.edits());
+    allowance.set_rounding(rounding_);
+    sealed_ = allowance;
     work_.noise = noise_;
     work_.unit = unit_;
     work_.batches.assign(batches_.begin(), batches_.end());
@@ -432,6 +464,7 @@ class TrainingSite final : public Site {
   const SiteEvents events_;
   const bool overlap_;
   const std::size_t tensors_;
+  const double rounding_;               // As in proto::Allowance.
   const Arithmetic& arithmetic_;        // Of weights_.
   std::vector<std::size_t> in_layout_;  // The index of each.
   std::optional<Weights> weights_;
@@ -443,6 +476,7 @@ class TrainingSite final : public Site {
   std::atomic<bool> has_left_ = false;  // For other threads.
 
   Work work_;
+  proto::Allowance sealed_;  // Of the newest update.
   StepGauge gauge_;
   Status dropped_;  // Why steps that came after the newest update will be in none.
   std::future<void> seal_;
@@ -463,7 +497,7 @@ class TrainingSite final : public Site {
 
 // `specs` are those of options.tensors, in any order.
 Result<std::unique_ptr<TrainingSite>> Dial(SiteOptions options, std::vector<TensorSpec> specs,
-                                           Device* device) {
+                                           Device* device, const proto::Recipe* loop) {
   for (const auto& [name, fingerprint] : options.constants) {
     if (fingerprint.empty()) continue;
     const ConstantFacts& facts = options.constant_facts[name];
@@ -487,6 +521,8 @@ Result<std::unique_ptr<TrainingSite>> Dial(SiteOptions options, std::vector<Tens
   if (!addresses.ok()) return addresses.error();
 
   if (options.name.empty()) options.name = tls->identity().name;
+  Result<RecipeCheck> recipe = OwnRecipe(options, loop);
+  HW_TRY(recipe);
 
   std::unique_ptr<Arithmetic> arithmetic =
       device == nullptr ? std::make_unique<HostArithmetic>(std::move(*tensors))
@@ -495,7 +531,8 @@ Result<std::unique_ptr<TrainingSite>> Dial(SiteOptions options, std::vector<Tens
     return Error{ErrorCode::kInvalid, "the device's weights can't be read"};
   }
   return std::make_unique<TrainingSite>(std::move(options), std::move(*tls), std::move(*addresses),
-                                        *layout, std::move(*packing), std::move(arithmetic));
+                                        *layout, std::move(*packing), std::move(arithmetic),
+                                        *std::move(recipe));
 }
 
 // Those that the run lacks come last.
@@ -516,7 +553,8 @@ void TakeTypeOf(const std::vector<TensorSpec>& run, TensorSpec& spec) {
   if (theirs != run.end() && IsInt64Buffer(*theirs)) spec.dtype = theirs->dtype;
 }
 
-Result<std::unique_ptr<TrainingSite>> JoinRun(SiteOptions options, Device* device) {
+Result<std::unique_ptr<TrainingSite>> JoinRun(SiteOptions options, Device* device,
+                                              const proto::Recipe* loop) {
   if (options.rank >= options.ranks) {
     return Error{ErrorCode::kInvalid,
                  fmt::format("rank is {}, but must be less than ranks, which is {}", options.rank,
@@ -530,7 +568,7 @@ Result<std::unique_ptr<TrainingSite>> JoinRun(SiteOptions options, Device* devic
   specs.reserve(options.tensors.size());
   for (const Tensor& tensor : options.tensors) specs.push_back(tensor.spec);
   for (int tries = 1;; ++tries) {
-    Result<std::unique_ptr<TrainingSite>> site = Dial(options, specs, device);
+    Result<std::unique_ptr<TrainingSite>> site = Dial(options, specs, device, loop);
     HW_TRY(site);
     const Status joined = (*site)->TakeFirstModel();
     if (joined.ok()) return site;
@@ -547,8 +585,8 @@ Result<std::unique_ptr<TrainingSite>> JoinRun(SiteOptions options, Device* devic
 
 }  // namespace
 
-Result<std::unique_ptr<Site>> JoinInPlace(SiteOptions options) {
-  Result<std::unique_ptr<TrainingSite>> site = JoinRun(std::move(options), nullptr);
+Result<std::unique_ptr<Site>> JoinInPlace(SiteOptions options, const proto::Recipe* loop) {
+  Result<std::unique_ptr<TrainingSite>> site = JoinRun(std::move(options), nullptr, loop);
   HW_TRY(site);
   return std::unique_ptr<Site>(*std::move(site));
 }
@@ -560,6 +598,12 @@ void SealIfAwaited(Site& site) { dynamic_cast<TrainingSite&>(site).SealIfAwaited
 void ReportStepSquares(Site& site, double squares) {
   dynamic_cast<TrainingSite&>(site).AddStepSquares(squares);
 }
+
+Status WithRecipe(Site& site, const std::function<Status(RecipeCheck&)>& change) {
+  return dynamic_cast<TrainingSite&>(site).WithRecipe(change);
+}
+
+void AllowEdit(Site& site, double length) { dynamic_cast<TrainingSite&>(site).AllowEdit(length); }
 
 std::optional<Error> RefusalOf(const Sampler& sampler) {
   return dynamic_cast<const SiteSampler&>(sampler).refusal();
@@ -573,8 +617,9 @@ void AsLibrary(Site& site, const std::function<void()>& work) {
   dynamic_cast<TrainingSite&>(site).AsLibrary(work);
 }
 
-Result<std::unique_ptr<Site>> JoinOnDevice(const SiteOptions& options, Device& device) {
-  Result<std::unique_ptr<TrainingSite>> site = JoinRun(options, &device);
+Result<std::unique_ptr<Site>> JoinOnDevice(const SiteOptions& options, Device& device,
+                                           const proto::Recipe* loop) {
+  Result<std::unique_ptr<TrainingSite>> site = JoinRun(options, &device, loop);
   HW_TRY(site);
   const auto [update_bits, model_bits] = (*site)->Widths();
   device.Prepare(update_bits, model_bits);

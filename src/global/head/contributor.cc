@@ -74,7 +74,7 @@ void Contributor::AwaitGrant() {
   const std::uint64_t promised = region_.view().promised;
   if (promised != 0 && promised < incarnation()) adopter_.StartAnew(proto::Judgement::STALE);
   if (!region_.view().misjudged) return;
-  context_.log.warn("before it had the ledger, it took work of a quarantined or limited site");
+  context_.log.warn("before it had the ledger, it took work of a quarantined site");
   adopter_.StartAnew(proto::Judgement::STALE);
 }
 
@@ -121,6 +121,8 @@ void Contributor::TellRegion() {
   if (run_.quarantines->changed_at() != ledger.quarantines().changed_at()) {
     run_.quarantines = std::make_shared<Quarantines>(ledger.quarantines());
   }
+  if (ledger.recipe().changed_at() != (run_.recipe ? run_.recipe->changed_at() : 0))
+    run_.recipe = std::make_shared<proto::Recipe>(ledger.recipe());
   run_.incarnation = ledger.standing(context_.self).incarnation;
   run_.newest =
       std::max<VersionNumber>(ledger.version().value_or(0), situation_.agenda.chosen_version());
@@ -272,6 +274,7 @@ void Contributor::Describe(proto::Report& report) const {
     for (const proto::Quarantine& entry : region.quarantines->entries())
       (*report.add_orders() = QuarantineOrder(entry)).set_seen(region.quarantines->changed_at());
   }
+  if (region.recipe) *report.mutable_recipe() = *region.recipe;
   if (region.demand) *report.mutable_demand() = *region.demand;
   for (const proto::DeltaHeader& delta : outbox_.unjudged()) {
     if (report.deltas_size() == kMostReported) break;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/recipe.h"
 #include "base/try.h"
 #include "config/voter_change.h"
 #include "global/head/order_checks.h"
@@ -55,6 +56,8 @@ Status OrderDesk::Check(const Order& order) {
       return CheckEvaluation(order.evaluation(), context_.ledger);
     case Order::kAcceptLoss:
       return {};
+    case Order::kRecipe:
+      return CheckRecipe(Changed(context_.ledger.recipe(), order.recipe()));
     case Order::KIND_NOT_SET:
       break;
   }

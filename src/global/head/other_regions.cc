@@ -1,8 +1,6 @@
 #include "global/head/other_regions.h"
 
 #include <algorithm>
-#include <cmath>
-#include <numeric>
 #include <vector>
 
 #include "base/convert.h"
@@ -56,21 +54,6 @@ ForeignWork ForeignWorkIn(const proto::Manifest& manifest, RegionId self, Swatch
   return work;
 }
 
-StepSize ForeignSizeIn(const proto::Manifest& manifest, RegionId self,
-                       const std::function<bool(RegionId)>& limits_a_site) {
-  const auto sum = [](const auto& all) { return std::accumulate(all.begin(), all.end(), 0.0); };
-  std::vector<StepSize> sizes;
-  for (const proto::Judgement& judgement : manifest.judgements()) {
-    if (!judgement.applied() || judgement.delta().region() == self) continue;
-    if (judgement.cutback().has_limit() || limits_a_site(judgement.delta().region())) continue;
-    const proto::Tally& tally = judgement.tally();
-    const double steps = sum(tally.steps()) / sum(tally.updates());
-    const double size = tally.size() * steps;
-    if (std::isnormal(size) && size > 0) sizes.push_back(StepSize::Of(size, steps));
-  }
-  return UsualSize(sizes);
-}
-
 void OtherRegions::OnSealed(const DeltaId& delta, const proto::Patches& patches) {
   deltas_[delta] = JoinPatches(patches);
   if (deltas_.size() > kKeptDeltas) deltas_.erase(deltas_.begin());
@@ -79,13 +62,7 @@ void OtherRegions::OnSealed(const DeltaId& delta, const proto::Patches& patches)
 ForeignWork OtherRegions::In(VersionNumber version, const proto::Patches& step) const {
   const Result<proto::Manifest> manifest = context_.ledger.Read(context_.ledger.IndexOf(version));
   if (!manifest.ok()) return {};
-  ForeignWork work = ForeignWorkIn(*manifest, context_.self, JoinPatches(step), deltas_);
-  work.size = ForeignSizeIn(*manifest, context_.self, [this](RegionId region) {
-    return std::ranges::any_of(context_.ledger.books(region).site_records(), [](const auto& site) {
-      return SizeLimit(site.second).was_limited();
-    });
-  });
-  return work;
+  return ForeignWorkIn(*manifest, context_.self, JoinPatches(step), deltas_);
 }
 
 }  // namespace headwater

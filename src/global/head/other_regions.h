@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <map>
 
 #include "global/head/head_context.h"
@@ -14,9 +13,6 @@ namespace headwater {
 // `step` is the swatch of that manifest's step.
 ForeignWork ForeignWorkIn(const proto::Manifest& manifest, RegionId self, Swatch step,
                           const std::map<DeltaId, Swatch>& own_deltas);
-// A tally has its sites' sizes before any limit, so a region that limits one is left out.
-StepSize ForeignSizeIn(const proto::Manifest& manifest, RegionId self,
-                       const std::function<bool(RegionId)>& limits_a_site);
 
 class OtherRegions {
  public:

@@ -25,7 +25,7 @@ proto::DeltaHeader& Outbox::Add(const DeltaId& id, const ClosedDelta& work) {
   header.set_step_seconds(static_cast<float>(work.stride.step_s));
   header.set_batch(static_cast<float>(work.stride.batch));
   header.set_noise(static_cast<float>(work.stride.noise));
-  header.set_weights(static_cast<float>(work.weights));
+  if (work.allowed.whole > 0) *header.mutable_allowed() = ToProto(work.allowed);
   *header.mutable_tally() = work.tally;
   for (const auto& [trained_from, age] : work.rebased) {
     proto::DeltaHeader::Rebased& rebased = *header.add_rebased();
@@ -42,7 +42,7 @@ std::optional<proto::DeltaHeader> Outbox::Judge(const proto::Judgement& judgemen
   proto::DeltaHeader header = std::move(unjudged_.front());
   unjudged_.pop_front();
   const Cutback cutback = FromProto(judgement.cutback());
-  const auto kept = static_cast<float>(cutback.discount * cutback.cap * cutback.limit);
+  const auto kept = static_cast<float>(cutback.discount * cutback.cap);
   Settled& settled = settled_by_[version];
   settled = {id.sequence, std::min(settled.kept, judgement.applied() ? kept : 0)};
   return header;

@@ -107,6 +107,8 @@ void Sealer::Finish(const Sealing& sealing, const proto::TaskResult& result,
   const double drift = std::sqrt(result.squares() / static_cast<double>(values));
   header.set_aimed_version(last_aimed_version_);
   header.set_drift(std::isfinite(drift) ? static_cast<float>(drift) : 0);
+  *header.mutable_extent() =
+      ToProto(Extent{std::sqrt(result.squares()), std::sqrt(result.block_squares())});
   header.set_alignment(static_cast<float>(result.alignment()));
   header.set_bytes(result.bytes());
   header.set_bits(sealing.order.bits());

@@ -190,6 +190,7 @@ std::optional<proto::TaskResult> StripeReports::TakeResult() {
     sum.set_bytes(sum.bytes() + result.bytes());
     sum.set_diverged(sum.diverged() || result.diverged());
     sum.set_squares(sum.squares() + result.squares());
+    sum.set_block_squares(std::max(sum.block_squares(), result.block_squares()));
     sum.mutable_patches()->MergeFrom(result.patches());
     sum.set_alignment(sum.alignment() + result.alignment() / static_cast<double>(reports_.size()));
   }

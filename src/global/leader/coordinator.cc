@@ -41,7 +41,7 @@ Coordinator::Coordinator(const ClusterConfig& config, const Ledger& ledger, Ball
       lessor_(config, ledger, roster_),
       sent_(kMaxRegions) {
   if (const auto version = ledger.version()) drift_ = ledger.at(ledger.IndexOf(*version)).drift();
-  sharer_.Recall(ledger, roster_.size());
+  sharer_.Recall(ledger);
 }
 
 void Coordinator::OnReport(RegionId from, const proto::Report& report, Instant now) {
@@ -348,7 +348,6 @@ void Coordinator::Cut(const std::vector<RegionId>& regions, Instant now) {
     HW_CHECK(delta != nullptr);
     deltas.push_back(*delta);
   }
-  sharer_.HoldSuspects(deltas, std::bind_front(&Coordinator::Works, this), now);
   Weigh(deltas, cut, now);
   HW_CHECK(cuts_.size() < kMostOpenCuts && cut.shares_size() == cut.deltas_size());
   // Work from before the last outage's end gets the usual bits, or on a thin link each fine version
@@ -485,6 +484,7 @@ std::optional<proto::Manifest> Coordinator::NextManifest(Instant now) {
   AddQuarantines(roster_, ledger_, manifest);
   AddDrains(roster_, ledger_, manifest);
   manifest.mutable_revocations()->Add(unrecorded_.begin(), unrecorded_.end());
+  AddRecipe(roster_, ledger_, manifest);
   // While a cut is open, these wait for its manifest, so as not to hold that up.
   if (manifest.ByteSizeLong() > 0 || cuts_.empty()) {
     historian_.Amend(manifest);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/recipe.h"
 #include "ledger/drains.h"
 #include "ledger/orders.h"
 #include "work/figures.h"
@@ -48,6 +49,21 @@ void AddDrains(const HubRoster& roster, const Ledger& ledger, proto::Manifest& m
   manifest.set_drained(drained);
   if (const std::uint64_t frozen = next.frozen() & drained; frozen != ledger.drains().frozen())
     manifest.set_frozen(frozen);
+}
+
+void AddRecipe(const HubRoster& roster, const Ledger& ledger, proto::Manifest& manifest) {
+  // A backup's comes with version 0, and gives way only to rates that were declared before that.
+  if (HasDeclaredRates(ledger.recipe())) manifest.clear_recipe();
+  const auto offer = [&](const proto::Recipe& recipe) {
+    const bool is_current = recipe.changed_at() == ledger.recipe().changed_at();
+    if (is_current && !manifest.has_recipe() && CheckRecipe(recipe).ok())
+      *manifest.mutable_recipe() = recipe;
+  };
+  for (const HeardOrder& heard : OpenOrders(roster, ledger, Order::kRecipe))
+    offer(Changed(ledger.recipe(), heard.order.recipe()));
+  for (const RegionId region : roster.live_regions()) {
+    if (roster.report(region).has_recipe()) offer(roster.report(region).recipe());
+  }
 }
 
 void AddEvaluations(const HubRoster& roster, const Ledger& ledger, proto::Manifest& manifest) {

@@ -21,6 +21,8 @@ std::vector<HeardOrder> OpenOrders(const HubRoster& roster, const Ledger& ledger
 // Each adds what the open orders of its kind ask for. No other manifest may be open.
 void AddQuarantines(const HubRoster& roster, const Ledger& ledger, proto::Manifest& manifest);
 void AddDrains(const HubRoster& roster, const Ledger& ledger, proto::Manifest& manifest);
+// Without an order, it takes a change that a site has asked for.
+void AddRecipe(const HubRoster& roster, const Ledger& ledger, proto::Manifest& manifest);
 // With the operator's word on the sites' loss.
 void AddEvaluations(const HubRoster& roster, const Ledger& ledger, proto::Manifest& manifest);
 

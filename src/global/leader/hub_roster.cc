@@ -27,8 +27,8 @@ bool WellFormed(RegionId region, const proto::Report& report) {
          std::ranges::all_of(report.deltas(), [region](const proto::DeltaHeader& delta) {
            return delta.id().region() == region && Sensible(delta.seconds()) &&
                   Sensible(delta.steps()) && Sensible(delta.drift()) &&
-                  std::isfinite(delta.alignment()) && Sensible(delta.weights()) &&
-                  Sensible(delta.length()) && delta.length() < 1e9;
+                  std::isfinite(delta.alignment()) && Sensible(delta.length()) &&
+                  delta.length() < 1e9;
          });
 }
 

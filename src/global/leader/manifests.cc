@@ -10,6 +10,7 @@
 #include "global/leader/beat.h"
 #include "global/leader/update_rule.h"
 #include "ledger/drains.h"
+#include "work/allowance.h"
 #include "work/cutback.h"
 
 namespace headwater {
@@ -51,7 +52,6 @@ proto::Manifest StepManifest(const OpenCut& cut, proto::PayloadRef step,
     judgement.set_share(share);
     judgement.set_size(delta.drift());
     judgement.set_steps(delta.steps());
-    *judgement.mutable_record() = delta.record();
     if (IsCutBack(delta.cutback())) *judgement.mutable_cutback() = delta.cutback();
     if (delta.cutback().has_discount()) {
       judgement.set_trained_from(delta.base());
@@ -72,6 +72,8 @@ std::optional<proto::Judgement::Cause> CauseToRefuse(const proto::DeltaHeader& d
   if (delta.base() < ledger.tip().restored_at) return proto::Judgement::RESTORED;
   if (delta.withdrawn()) return delta.cause();
   if (IsFrozen(ledger.drains(), delta.id().region())) return proto::Judgement::FROZEN;
+  if (delta.has_allowed() && !FromProto(delta.extent()).Fits(FromProto(delta.allowed())))
+    return proto::Judgement::DIVERGED;
   if (ledger.quarantines().At(delta.id().region()) == proto::Quarantine::ORDERED) {
     return proto::Judgement::QUARANTINED;
   }

@@ -27,7 +27,7 @@ constexpr DeltaId NeededUntil(const DeltaId& id) {
 }
 
 // The least share of the deltas whose noise the region's rest may hold, so that the noise of
-// limited or refused work counts no more than that work did. Zero if the region has no rest.
+// discounted or refused work counts no more than that work did. Zero if the region has no rest.
 float ShareOfRest(const Ledger& ledger, RegionId region);
 
 }  // namespace headwater

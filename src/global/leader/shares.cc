@@ -15,8 +15,6 @@ constexpr double kNearPace = 1.15;
 // A slower region would follow the run too many versions late.
 constexpr double kSlowestPace = 0.2;
 constexpr VersionNumber kVersionsRecalled = 32;
-// With more, the delta would be discounted for its age.
-constexpr int kMostCutsMissed = 2;
 
 double Positive(float value) { return std::isnormal(value) && value > 0 ? value : 1; }
 
@@ -26,14 +24,8 @@ Contribution ContributionOf(const proto::DeltaHeader& delta) {
           .stride = {static_cast<double>(std::max<std::uint64_t>(delta.tokens(), 1)) / steps,
                      Positive(delta.step_seconds()), Positive(delta.batch()),
                      delta.noise() > 0 ? std::min(1.0F, delta.noise()) : 0},
-          // However few steps it has, a delta also holds what the codec left of the one before.
           .steps = std::max(1.0, steps),
-          .size = delta.drift() > 0 ? Positive(delta.drift()) : 0,
-          .unit = UnitNumbered(delta.tally().counts()),
-          .weights = delta.weights() > 0 ? delta.weights() : 0,
-          .step = delta.tally().size() > 0 ? Positive(delta.tally().size()) : 0,
-          .restarted = std::ranges::count(delta.tally().launches(), 0U,
-                                          &proto::Tally::Launch::updates_before) > 0};
+          .unit = UnitNumbered(delta.tally().counts())};
 }
 
 std::vector<Contribution> ContributionsOf(std::span<const proto::DeltaHeader> deltas) {
@@ -54,19 +46,14 @@ void MakeMean(std::span<const proto::DeltaHeader> deltas, std::span<float> share
   double total = 0;
   for (std::size_t index = 0; index < deltas.size(); ++index) {
     const Cutback cutback = FromProto(deltas[index].cutback());
-    total += shares[index] / (cutback.discount * cutback.limit);
+    total += shares[index] / cutback.discount;
   }
   for (float& share : shares) share = static_cast<float>(share / total);
 }
 
-Sharer::Sharer(const std::function<bool(RegionId)>& has_sites)
-    : has_sites_(ByName(has_sites)), weigher_(has_sites_) {}
+Sharer::Sharer(const std::function<bool(RegionId)>& has_sites) : has_sites_(ByName(has_sites)) {}
 
-void Sharer::Recall(const Ledger& ledger, std::size_t regions) {
-  for (RegionId region = 0; region < regions; ++region) {
-    if (const std::optional<proto::SizeRecord> record = ledger.books(region).record())
-      weigher_.Recall(std::to_string(region), SizeLimit(*record));
-  }
+void Sharer::Recall(const Ledger& ledger) {
   const VersionNumber newest = ledger.version().value_or(0);
   for (VersionNumber version = newest - std::min(newest, kVersionsRecalled); version < newest;) {
     const Result<proto::Manifest> manifest = ledger.Read(ledger.IndexOf(++version));
@@ -77,7 +64,6 @@ void Sharer::Recall(const Ledger& ledger, std::size_t regions) {
       *delta.mutable_id() = judgement.delta();
       delta.set_tokens(judgement.tokens());
       delta.set_steps(judgement.steps());
-      delta.set_drift(judgement.size());
       weigher_.Recall(ContributionOf(delta));
     }
   }
@@ -93,13 +79,11 @@ std::vector<float> Sharer::Deal(std::span<proto::DeltaHeader> deltas,
   const Say say = weigher_.Close(expected, now).value();
   std::vector<float> shares;
   for (proto::DeltaHeader& delta : deltas) {
-    const auto& [claim, cap, limit] = weights[shares.size()];
-    cuts_missed_.erase(delta.id().region());
+    const auto& [claim, cap] = weights[shares.size()];
     paces_[delta.id().region()] = say.together().step_s / work[shares.size()].stride.step_s;
     const double discount = discounts[shares.size()];
-    *delta.mutable_cutback() = MakeCutback(discount, cap, limit);
-    *delta.mutable_record() = weigher_.LimitOf(work[shares.size()].member).record();
-    shares.push_back(static_cast<float>(say.scale() * claim * cap * limit * discount));
+    *delta.mutable_cutback() = MakeCutback(discount, cap);
+    shares.push_back(static_cast<float>(say.scale() * claim * cap * discount));
   }
   return shares;
 }
@@ -111,20 +95,6 @@ void Sharer::CountSteps(std::span<proto::DeltaHeader> deltas, std::span<const fl
   for (proto::DeltaHeader& delta : deltas) {
     delta.set_made_up_steps(std::lerp(delta.made_up_steps(), delta.steps(), part));
   }
-}
-
-void Sharer::HoldSuspects(std::vector<proto::DeltaHeader>& deltas,
-                          const std::function<bool(RegionId)>& working, Instant now) {
-  const std::vector<bool> suspects =
-      weigher_.FindSuspects(ContributionsOf(deltas), ByName(working), now);
-  std::vector<proto::DeltaHeader> passed;
-  for (std::size_t index = 0; index < deltas.size(); ++index) {
-    const proto::DeltaHeader& delta = deltas[index];
-    const bool waits = suspects[index] && delta.length() == 0 &&
-                       cuts_missed_[delta.id().region()]++ < kMostCutsMissed;
-    if (!waits) passed.push_back(delta);
-  }
-  if (!passed.empty()) deltas = std::move(passed);
 }
 
 std::optional<float> Sharer::PaceOf(RegionId region) const {

@@ -18,8 +18,8 @@
 
 namespace headwater {
 
-// Scales the shares that Deal gave to sum to 1 before their discounts and limits, so that they
-// leave no room for other regions.
+// Scales the shares that Deal gave to sum to 1 before their discounts, so that they leave no room
+// for other regions.
 void MakeMean(std::span<const proto::DeltaHeader> deltas, std::span<float> shares);
 
 class Sharer {
@@ -27,8 +27,8 @@ class Sharer {
   // A region that `has_sites` but doesn't work only pauses.
   explicit Sharer(const std::function<bool(RegionId)>& has_sites);
 
-  // A new leader goes on from the records of that many regions, and the sizes of the last versions.
-  void Recall(const Ledger& ledger, std::size_t regions);
+  // A new leader goes on from the deltas of the last versions.
+  void Recall(const Ledger& ledger);
   // Returns the shares of deltas that are to have these `discounts`, and sets their cutbacks. The
   // shares leave room for each region that is `working` and has no delta in this cut.
   std::vector<float> Deal(std::span<proto::DeltaHeader> deltas, std::span<const double> discounts,
@@ -36,12 +36,6 @@ class Sharer {
 
   // After Deal. Adds to the deltas' made_up_steps, for regions that pause in turn.
   void CountSteps(std::span<proto::DeltaHeader> deltas, std::span<const float> shares);
-
-  // Leaves out the deltas that Deal would limit, unlike their regions' last, so that a change which
-  // all make can reach the others' deltas first. Each waits for two cuts at most, and only if
-  // another delta is left.
-  void HoldSuspects(std::vector<proto::DeltaHeader>& deltas,
-                    const std::function<bool(RegionId)>& working, Instant now);
 
   // The region's steps a second over those of the run, if that is far from 1. As in Agenda.pace.
   [[nodiscard]] std::optional<float> PaceOf(RegionId region) const;
@@ -51,7 +45,6 @@ class Sharer {
   Weigher weigher_;
   StepCount step_count_;
   std::map<RegionId, double> paces_;
-  std::map<RegionId, int> cuts_missed_;  // By its suspect delta.
 };
 
 // The rule as a region of this pace follows it. A region's sites drift towards their own data until

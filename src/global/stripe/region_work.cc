@@ -75,6 +75,7 @@ void RegionWork::Seal(const proto::Task::Seal& seal) {
         result.set_diverged(!sealed);
         if (!sealed) return context_.wake();
         result.set_squares(sealed->squares);
+        result.set_block_squares(sealed->block_squares);
         result.set_alignment(sealed->alignment);
         *result.mutable_patches() = std::move(sealed->patches);
         for (const Blob& piece : sealed->pieces) result.set_bytes(result.bytes() + piece->size());

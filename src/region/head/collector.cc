@@ -43,8 +43,9 @@ Status Collector::OnOffer(const Roster::Place& place, const proto::Offer& offer,
   const auto found = exchanges_.find(site);
   if (found == exchanges_.end()) return Violation("it offered an update without a call");
   if (!(offer.noise() >= 0 && offer.noise() <= 1)) return BadOffer("its noise isn't from 0 to 1");
-  if (!(offer.usual_squares() >= 0 && offer.inherited_squares() >= 0))
-    return BadOffer("the sizes of its earlier updates aren't numbers from 0 up");
+  const proto::Allowance& allowance = offer.allowance();
+  if (!(allowance.steps() >= 0 && allowance.edits() >= 0 && allowance.rounding() >= 0))
+    return BadOffer("the sizes that its steps allow aren't numbers from 0 up");
   const auto valid = [&](float share) { return share >= 0 && share <= offer.steps(); };
   // Tensors with fingerprints come last, and sites needn't have the same ones.
   const std::vector<TensorSpec>& tensors = rank.layout->tensors();

@@ -31,8 +31,14 @@ bool Exchange::Offer(const Applicant& rank, const proto::Offer& offer) {
                  update_.decay.begin(), std::ranges::max);
   if (offer.step_size() > update_.step_size)
     update_.step_size = std::min(kLargestWeight, offer.step_size());
-  update_.usual_squares += offer.usual_squares();
-  update_.inherited_squares += offer.inherited_squares();
+  if (offer.has_allowance()) {
+    Allowance& all = update_.allowance;
+    const proto::Allowance& own = offer.allowance();
+    if (!counted_rank_) all = {.steps = 0, .step = 0};
+    all = {std::max(all.steps, own.steps()), std::hypot(all.edits, own.edits()),
+           std::max(all.rounding, own.rounding()), std::max(all.step, own.step())};
+  }
+  update_.follows_refused |= offer.follows_refused();
   steps_.at(rank.rank) = offer.steps();
   names_.insert(UpdateName::In(offer));
   if (offer.has_loss() && std::abs(offer.loss()) <= kLargestLoss) {

@@ -57,7 +57,25 @@ void LowerSteps(SiteUpdate& update, double seconds, double steps_s) {
   update.step_s = 1 / steps_s;
 }
 
+// Zero if it has none of the run's, or a stream's, whose samples are files of any length.
+std::uint64_t LeasedSamples(const SiteUpdate& update) {
+  std::uint64_t samples = 0;
+  for (const proto::Trained& set : update.trained) {
+    if (!set.parts().empty()) return 0;
+    for (const auto* ranges : {&set.places(), &set.doubted()}) {
+      for (int at = 1; at < ranges->size(); at += 2)
+        samples += static_cast<std::uint64_t>(ranges->Get(at));
+    }
+  }
+  return samples;
+}
+
 }  // namespace
+
+void Meter::SetRecipe(const proto::Recipe& recipe) {
+  step_tokens_ = recipe.step_tokens();
+  sample_tokens_ = recipe.sample_tokens();
+}
 
 void Meter::Recall(const Books& books) {
   for (const std::string& name : books.names()) {
@@ -73,13 +91,19 @@ void Meter::Count(SiteUpdate& update, Instant now) {
   double seconds = std::max(kShortestSeconds, static_cast<double>(update.steps) * update.step_s);
   const std::uint64_t session = update.sources.at(0).session;
   const double waited_s = ToSeconds(now - std::exchange(site.delivered_at, now));
-  if (std::exchange(site.session, session) == session) seconds = std::max(seconds, waited_s);
+  const bool goes_on = std::exchange(site.session, session) == session;
+  if (goes_on) seconds = std::max(seconds, waited_s);
+  site.has_counted_as_before &= goes_on;
   site.claimed = update.claimed = PrecedentOf(update, seconds).throughput;
   std::erase_if(site.precedents,
                 [&](const Precedent& each) { return each.throughput.unit != update.unit; });
 
   const std::pair claims(update.tokens, update.steps);
   const auto cap = caps_.find(update.site);
+  const double leased =
+      static_cast<double>(LeasedSamples(update)) * static_cast<double>(sample_tokens_);
+  if (leased > 0) update.tokens = AtMost(update.tokens, leased);
+  site.exceeds_samples = update.tokens < claims.first;
   bool is_excused = false;
   if (cap != caps_.end()) {
     site.distrusted_for = 0;
@@ -87,13 +111,18 @@ void Meter::Count(SiteUpdate& update, Instant now) {
     update.capped = claims != std::pair(update.tokens, update.steps);
   } else {
     site.allowance.reset();
-    is_excused = site.precedents.size() >= kLeastPrecedents && HoldBack(site, update, seconds);
+    // A past is only a guess, which a stated bound replaces.
+    const bool is_bounded = leased > 0 || step_tokens_ > 0;
+    if (is_bounded) site.distrusted_for = 0;
+    is_excused = !is_bounded && site.precedents.size() >= kLeastPrecedents &&
+                 HoldBack(site, update, seconds);
   }
   site.excused_for = is_excused ? site.excused_for + 1 : 0;
   // What a cap lets through says nothing of what the site can do.
   if (!update.capped && site.distrusted_for == 0 &&
       (!is_excused || site.excused_for > kProbation)) {
     site.precedents.push_back(PrecedentOf(update, seconds));
+    site.has_counted_as_before = true;
   }
   if (site.precedents.size() > kPrecedents) site.precedents.pop_front();
 
@@ -133,9 +162,10 @@ bool Meter::HoldBack(Site& site, SiteUpdate& update, double seconds) const {
   if (claim.throughput.step_tokens <= std::max(kAbsurd * step_tokens, kFar * peers_tokens)) {
     return seems_padded;
   }
+  // A site with no peer takes nobody's share, and has nobody to vouch for it. Miscounts come with a
+  // launch, so a loop that has counted as before until now is believed.
+  if (peers_tokens == 0 && site.has_counted_as_before && site.distrusted_for == 0) return false;
   // A batch that really is larger takes longer. So does a pause, but only for an update or two.
-  // A site with no peer takes nobody's share, and has nobody to vouch for it, so it may speed up by
-  // as much as it could with a smaller jump.
   const double most_speedup = peers_tokens > 0 ? kFar : kAbsurd;
   if (claim.throughput.tokens_s() > most_speedup * step_tokens * steps_s) {
     site.distrusted_for = kLeastPrecedents;
@@ -204,6 +234,11 @@ void Meter::Describe(std::vector<SiteStatus>& sites) const {
     std::string verdict;
     if (cap != caps_.end()) {
       verdict = fmt::format("and is capped at {:.6g}", cap->second);
+    } else if (found->second.exceeds_samples) {
+      verdict = fmt::format(
+          "but the run's samples have at most {} each, so only those count. Mend its count of "
+          "tokens",
+          sample_tokens_);
     } else if (const std::optional<double> counted_s = found->second.counted_s) {
       verdict = fmt::format(
           "which is an absurd jump, so only its earlier {:.3g} count. Mend its count of tokens or "

@@ -23,6 +23,7 @@ class Meter {
   explicit Meter(std::function<bool(const std::string&)> seated) : seated_(std::move(seated)) {}
 
   void SetCaps(SiteCaps caps) { caps_ = std::move(caps); }
+  void SetRecipe(const proto::Recipe& recipe);
   // What the median site of each other region claims.
   void SetOtherRegions(std::vector<Throughput> regions) { other_regions_ = std::move(regions); }
   // The ledger knows the sites' past better than a hub that has just started.
@@ -42,9 +43,11 @@ class Meter {
   struct Site {
     std::deque<Precedent> precedents;  // Of recent updates, oldest first.
     std::uint64_t session = 0;
+    bool has_counted_as_before = false;  // In that session.
     Instant delivered_at;
     Throughput claimed;                  // These two are of its last update.
     std::optional<double> counted_s;     // The tokens a second, if they were lowered.
+    bool exceeds_samples = false;        // Its last update claimed more than its samples hold.
     std::size_t distrusted_for = 0;      // Updates.
     std::size_t excused_for = 0;         // Updates in a row.
     std::optional<Allowance> allowance;  // Under a cap.
@@ -58,6 +61,8 @@ class Meter {
   void Cap(Site& site, SiteUpdate& update, double seconds, double waited_s, double tokens_s) const;
 
   SiteCaps caps_;
+  std::uint64_t step_tokens_ = 0;  // These two are as in proto::Recipe.
+  std::uint64_t sample_tokens_ = 0;
   std::function<bool(const std::string&)> seated_;
   std::vector<Throughput> other_regions_;
   std::map<std::string, Site> sites_;

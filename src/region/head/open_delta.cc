@@ -23,23 +23,19 @@ constexpr double kFarSteps = 128;
 // What a site did in an outage counts for this many steps, if the outage ended without it.
 constexpr double kLateSteps = 16;
 
-// The size of all that it changes. A site reports its weight decay beside the update.
-double ChangeIn(const SiteUpdate& update, double weights) {
-  const Layout& layout = *update.layout;
-  double squares = 0;
-  for (std::size_t at = 0; at < std::min(update.decay.size(), layout.tensors().size()); ++at) {
-    squares += std::pow(update.decay[at], 2) * static_cast<double>(layout.tensor(at).count);
-  }
-  const auto values = static_cast<double>(std::max<std::uint64_t>(1, layout.parameter_values()));
-  return std::hypot(SizeOf(update).parameters, weights * std::sqrt(squares / values));
-}
-
 Vitals VitalsOf(const SiteUpdate& update, double weights) {
   const double size = update.squares.finite ? ChangeIn(update, weights) : 0;
   return {
       update.site, static_cast<double>(update.tokens), update.loss,
       std::min(kLargestLoss, size / static_cast<double>(std::max<std::uint64_t>(1, update.steps))),
       update.claimed};
+}
+
+// Work that claims no tokens counts for almost nothing, but a round of it alone is not lost.
+Contribution ContributionOf(const SiteUpdate& update) {
+  const auto steps = static_cast<double>(std::max<std::uint64_t>(1, update.steps));
+  const double batch = static_cast<double>(std::max<std::uint64_t>(1, update.tokens)) / steps;
+  return {update.site, {batch, update.step_s, batch, update.noise}, steps, update.unit};
 }
 
 Launch LaunchOf(const SiteUpdate& update) {
@@ -59,7 +55,7 @@ double FractionInMatrices(const Layout& layout) {
 }  // namespace
 
 float OpenDelta::Entry::factor() const {
-  return static_cast<float>(weight.claim * weight.cap * weight.limit * discount);
+  return static_cast<float>(weight.claim * weight.cap * discount);
 }
 
 OpenDelta::OpenDelta(const ClusterConfig& config, Weigher::Expected seated)
@@ -68,43 +64,16 @@ OpenDelta::OpenDelta(const ClusterConfig& config, Weigher::Expected seated)
       long_steps_(std::max(kLongSteps, kLongRounds * config.round_steps)),
       seated_(std::move(seated)) {}
 
-// Work that claims no tokens counts for almost nothing, but a round of it alone is not lost.
-Contribution OpenDelta::ContributionOf(const SiteUpdate& update) const {
-  const auto steps = static_cast<double>(std::max<std::uint64_t>(1, update.steps));
-  const double batch = static_cast<double>(std::max<std::uint64_t>(1, update.tokens)) / steps;
-  return {.member = update.site,
-          .stride = {batch, update.step_s, batch, update.noise},
-          .steps = steps,
-          .size = ChangeIn(update, weights_),
-          .unit = update.unit,
-          .weights = weights_,
-          .step = update.step_size,
-          .restarted = update.sources.at(0).update == 1};
-}
-
-void OpenDelta::Recall(const Books& books) {
-  for (const auto& [site, record] : books.site_records()) {
-    SizeLimit limit(record);
-    const auto [known, is_new] = recorded_.try_emplace(site, limit);
-    if (!is_new && std::exchange(known->second, limit).IsLike(limit)) continue;
-    weigher_.Recall(site, limit);
-    const auto taken = unvetted_.find(site);
-    if (taken != unvetted_.end() && limit.was_limited())
-      misjudged_ |= limit.Uphold(taken->second) < 1;
-  }
-}
-
 void OpenDelta::Grant(std::uint64_t incarnation) {
   incarnation_ = incarnation;
-  for (const auto& [site, piece] : std::exchange(unvetted_, {}))
+  for (const std::string& site : std::exchange(unvetted_, {}))
     misjudged_ |= !quarantine_(site).empty();
 }
 
 void OpenDelta::Reset(const std::shared_ptr<const Layout>& layout) {
   layout_ = layout;
   whitened_fraction_ = whitens_ ? FractionInMatrices(*layout) : 0;
-  screen_ = Screen();
-  weigher_.StartOver();
+  weigher_ = Weigher();
   unvetted_.clear();
   misjudged_ = false;
   for (Entry& entry : round_) entry.refusal = kReplaced;
@@ -116,22 +85,9 @@ void OpenDelta::Reset(const std::shared_ptr<const Layout>& layout) {
 
 std::vector<std::optional<OpenDelta::Weighted>> OpenDelta::Enter(
     std::span<const SiteUpdate> updates, std::uint64_t version, Instant now) {
-  std::vector<UpdateSize> sizes;
-  for (const SiteUpdate& update : updates) {
-    // A site in quarantine has no say in what size is usual.
-    sizes.push_back(quarantine_(update.site).empty() ? SizeOf(update)
-                                                     : UpdateSize{.finite = false});
-  }
-  screen_.SetWeights(weights_);
-  std::vector<std::string> refusals = screen_.Judge(sizes);
-
   std::vector<Contribution> sound;
-  auto refusal = refusals.begin();
   for (const SiteUpdate& update : updates) {
-    Entry& entry = round_.emplace_back(Entry{update, std::move(*refusal++)});
-    if (FollowsRefused(update)) entry.refusal = kFollowsRefused;
-    if (std::string reason = quarantine_(update.site); !reason.empty())
-      entry.refusal = std::move(reason);
+    Entry& entry = round_.emplace_back(Entry{update, Screen(update)});
     if (entry.refusal.empty()) Age(entry, version);
     if (entry.update.layout != layout_ || entry.update.incarnation < incarnation_) {
       entry.refusal = kReplaced;
@@ -146,47 +102,26 @@ std::vector<std::optional<OpenDelta::Weighted>> OpenDelta::Enter(
     if (!entry.refusal.empty()) continue;
     entry.weight = *weight++;
     MindOutage(entry, now);
-    if (incarnation_ == 0) NoteUnvetted(entry);
+    if (incarnation_ == 0) unvetted_.insert(entry.update.site);
     // After so many steps the update is no noisy direction, but a place, which whitening would
     // miss.
     const bool far = static_cast<double>(entry.update.steps) > std::max(kFarSteps, long_steps_);
-    weighted.back() = {entry.factor(), far || entry.discount < 1 || entry.weight.limit < 1};
+    weighted.back() = {entry.factor(), far || entry.discount < 1};
   }
   return weighted;
 }
 
-void OpenDelta::NoteUnvetted(const Entry& entry) {
-  const Contribution work = ContributionOf(entry.update);
-  const SizeLimit::Piece piece{work.size * entry.weight.limit, work.steps};
-  SizeLimit::Piece& largest = unvetted_[work.member];
-  if (piece.size / std::sqrt(piece.steps) > largest.size / std::sqrt(largest.steps))
-    largest = piece;
+std::string OpenDelta::Screen(const SiteUpdate& update) const {
+  if (std::string reason = quarantine_(update.site); !reason.empty()) return reason;
+  return FollowsRefused(update) ? kFollowsRefused : ScreenUpdate(update, weights_);
 }
 
 // Such an update also holds what the refused one's codes left out.
 bool OpenDelta::FollowsRefused(const SiteUpdate& update) const {
+  if (update.follows_refused) return true;
   const auto refused = refused_.find(update.site);
   return refused != refused_.end() &&
          refused->second == std::pair(update.sources.at(0).session, update.last_reset);
-}
-
-std::vector<bool> OpenDelta::FindSuspects(std::span<const SiteUpdate> updates, Duration round,
-                                          Instant now) const {
-  const auto is_sound = [this](const SiteUpdate& update) {
-    return update.squares.finite && update.layout == layout_ && !FollowsRefused(update) &&
-           quarantine_(update.site).empty();
-  };
-  std::vector<Contribution> sound;
-  for (const SiteUpdate& update : updates) {
-    if (is_sound(update)) sound.push_back(ContributionOf(update));
-  }
-  const std::vector<bool> found = weigher_.FindSuspects(sound, seated_, now);
-  auto next = found.begin();
-  std::vector<bool> suspects;
-  for (const SiteUpdate& update : updates) {
-    suspects.push_back(is_sound(update) && (*next++ || AwaitsPeers(update, updates, round)));
-  }
-  return suspects;
 }
 
 // Alone, a long update would move the model by only its share of an outage's progress, and its site
@@ -194,6 +129,7 @@ std::vector<bool> OpenDelta::FindSuspects(std::span<const SiteUpdate> updates, D
 bool OpenDelta::AwaitsPeers(const SiteUpdate& update, std::span<const SiteUpdate> all,
                             Duration round) const {
   if (!IsLong(update) || last_was_long_.contains(update.site)) return false;
+  if (update.layout != layout_ || !Screen(update).empty()) return false;
   if (static_cast<double>(update.steps) * update.step_s < kLeastRoundsAway * ToSeconds(round))
     return false;
   std::set<std::string> back = last_was_long_;
@@ -268,6 +204,7 @@ OpenDelta::Round OpenDelta::EndRound(std::uint64_t version, double seconds, Inst
   unclaimed_s_ = say ? unclaimed_s_ + seconds : 0;
   Round round{.scale = say ? say->scale() : 0};
   const double steps_before = open_ ? open_->steps : 0;
+  RoundAllowance allowed;
   for (Entry& entry : std::exchange(round_, {})) {
     if (entry.refusal.empty() && IsLong(entry.update)) {
       if (!Rejoins(entry.update, now)) return_ = {now};
@@ -280,9 +217,12 @@ OpenDelta::Round OpenDelta::EndRound(std::uint64_t version, double seconds, Inst
       round.outcomes.push_back(Refuse(entry.update, std::move(entry.refusal)));
     } else {
       round.outcomes.push_back(Take(entry, round.scale, version));
+      allowed.Add(entry.update.allowance.For(layout_->parameter_values(), weights_),
+                  round.outcomes.back().share);
     }
   }
   if (!has_work) return round;
+  allowed.AddTo(open_.value().allowed);
   open_.value().made_up_steps +=
       step_count_.MadeUp(open_.value().steps - steps_before, weigher_, seated_);
   open_.value().seconds += std::exchange(unclaimed_s_, 0);
@@ -327,7 +267,7 @@ UpdateOutcome OpenDelta::Take(const Entry& entry, double scale, std::uint64_t ve
           .tokens = update.tokens,
           .sequence = sequence_,
           .share = share,
-          .cutback = MakeCutback(entry.discount, entry.weight.cap, entry.weight.limit),
+          .cutback = MakeCutback(entry.discount, entry.weight.cap),
           .vitals = VitalsOf(update, weights_),
           .batches = update.batches,
           .trained = update.trained};
@@ -361,7 +301,6 @@ void OpenDelta::Forget(const Launch& launch) {
 ClosedDelta OpenDelta::Close(std::uint64_t version) {
   Open(version);
   ClosedDelta closed = std::exchange(open_, std::nullopt).value();
-  closed.weights = weights_;
   closed.tally = tally_.Close();
   *closed.tally.mutable_trained() = data::Encode(std::exchange(trained_, {}));
   closed.tally.set_counts(static_cast<std::uint32_t>(std::exchange(unit_, Unit::kUnknown)));
@@ -371,7 +310,6 @@ ClosedDelta OpenDelta::Close(std::uint64_t version) {
   for (auto& [name, vitals] : std::exchange(vitals_, {})) {
     vitals.silent = cadence_.IsSilent(vitals) ? 1 : 0;
     sites.push_back(std::move(vitals));
-    AddRecord(name, closed.tally);
   }
   Write(HealthOf(sites), closed.tally);
   if (const auto from = cadence_.OldestReport(sites)) closed.tally.set_reported_from(*from);
@@ -379,15 +317,6 @@ ClosedDelta OpenDelta::Close(std::uint64_t version) {
   ++unjudged_;
   after_unjudged_ = std::max({after_unjudged_, newest_, version}) + 1;
   return closed;
-}
-
-void OpenDelta::AddRecord(const std::string& site, proto::Tally& tally) {
-  const SizeLimit limit = weigher_.LimitOf(site);
-  if (recorded_[site].IsLike(limit)) return;
-  recorded_[site] = limit;
-  proto::Tally::SiteRecord& added = *tally.add_records();
-  added.set_site(site);
-  *added.mutable_record() = limit.record();
 }
 
 void OpenDelta::Judged(std::uint64_t newest) {

@@ -14,7 +14,6 @@
 #include "data/trained.h"
 #include "region/head/screen.h"
 #include "region/regional_tier.h"
-#include "work/books.h"
 #include "work/lateness.h"
 #include "work/step_count.h"
 #include "work/tally.h"
@@ -44,12 +43,8 @@ class OpenDelta {
   void SetRestore(const Restore& restore) { restore_ = restore; }
   // So is work that was promised to an earlier incarnation.
   void Grant(std::uint64_t incarnation);
-  // Takes over the sites' limits from the ledger. Until Grant, the hub's ledger may be old.
-  void Recall(const Books& books);
   // The run's, as far as the hub knows.
   void SetNewest(std::uint64_t version) { newest_ = version; }
-  // As in ForeignWork, for each version.
-  void HearOtherRegions(const StepSize& size) { weigher_.HearOutsiders(size); }
   void SetWeights(double size) { weights_ = size; }
   void SetMissedOutage(const MissedOutage& outage) { missed_ = outage; }
   void SetQuarantine(Quarantine reason) { quarantine_ = std::move(reason); }
@@ -57,10 +52,10 @@ class OpenDelta {
   // Adds updates to the open round. Those without a weight are refused.
   std::vector<std::optional<Weighted>> Enter(std::span<const SiteUpdate> updates,
                                              std::uint64_t version, Instant now);
-  // Those that Enter would limit, unlike their sites' last, or that end an outage before their
-  // peers'. `round` is the time that a round takes.
-  [[nodiscard]] std::vector<bool> FindSuspects(std::span<const SiteUpdate> updates, Duration round,
-                                               Instant now) const;
+  // Whether it ends an outage before its peers' do. `all` have come with it, and `round` is the
+  // time that a round takes.
+  [[nodiscard]] bool AwaitsPeers(const SiteUpdate& update, std::span<const SiteUpdate> all,
+                                 Duration round) const;
   // Takes the open round into the delta.
   Round EndRound(std::uint64_t version, double seconds, Instant now);
   UpdateOutcome Refuse(const SiteUpdate& update, std::string reason);
@@ -73,7 +68,7 @@ class OpenDelta {
   void Judged(std::uint64_t newest);
 
   [[nodiscard]] bool round_has_work() const;
-  // Whether it took work before Grant that the whole ledger would have had it refuse or limit.
+  // Whether it took work before Grant that the whole ledger would have had it refuse.
   [[nodiscard]] bool misjudged() const { return misjudged_; }
   // How many versions may come while a site keeps its work, if that is to count in full. Any work
   // may see one.
@@ -107,13 +102,9 @@ class OpenDelta {
   [[nodiscard]] bool FollowsRefused(const SiteUpdate& update) const;
   [[nodiscard]] bool IsLong(const SiteUpdate& update) const;
   [[nodiscard]] bool Rejoins(const SiteUpdate& update, Instant now) const;
-  [[nodiscard]] bool AwaitsPeers(const SiteUpdate& update, std::span<const SiteUpdate> all,
-                                 Duration round) const;
-  [[nodiscard]] Contribution ContributionOf(const SiteUpdate& update) const;
+  [[nodiscard]] std::string Screen(const SiteUpdate& update) const;
   void Age(Entry& entry, std::uint64_t version) const;
   void MindOutage(Entry& entry, Instant now) const;
-  void NoteUnvetted(const Entry& entry);
-  void AddRecord(const std::string& site, proto::Tally& tally);
   ClosedDelta& Open(std::uint64_t version);
   UpdateOutcome Take(const Entry& entry, double scale, std::uint64_t version);
   void NoteDiscount(const SiteUpdate& update, double for_age);
@@ -129,10 +120,8 @@ class OpenDelta {
   Restore restore_;
   std::uint64_t incarnation_ = 0;
   std::uint64_t newest_ = 0;
-  Screen screen_;
   Weigher weigher_;
-  std::map<std::string, SizeLimit> recorded_;         // By the ledger, or on their way there.
-  std::map<std::string, SizeLimit::Piece> unvetted_;  // Each site's largest before Grant.
+  std::set<std::string> unvetted_;  // The sites whose work it took before Grant.
   bool misjudged_ = false;
   StepCount step_count_;
   std::vector<Entry> round_;

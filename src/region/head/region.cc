@@ -75,7 +75,6 @@ void Region::SetRun(const RunView& run, Instant now) {
   if (run.books != last.books) {
     mail_.SetBooks(*run.books);
     meter_.Recall(*run.books);
-    model_.Recall(*run.books);
   }
   if (run.constants != last.constants) membership_.Revise().SetConstants(*run.constants);
   if (run.quarantines != last.quarantines) ward_.SetLedger(run.quarantines);
@@ -83,9 +82,11 @@ void Region::SetRun(const RunView& run, Instant now) {
   mail_.book().NoteIncarnation(run.incarnation);
   mail_.SetProgress(run.progress);
   model_.SetNewest(run.newest);
-  if (run.foreign_work != last.foreign_work) {
-    ward_.Hear(*run.foreign_work);
-    model_.HearOtherRegions(run.foreign_work->size);
+  if (run.foreign_work != last.foreign_work) ward_.Hear(*run.foreign_work);
+  if (run.recipe && run.recipe != last.recipe) {
+    recipe_.SetRun(*run.recipe);
+    meter_.SetRecipe(*run.recipe);
+    for (const auto& [connection, place] : roster_.places()) SendRecipe(connection);
   }
   model_.SetMissedOutage(run.missed_outage);
   if (run.intake != last.intake) SetAside(aside_, now);
@@ -115,7 +116,8 @@ RegionView Region::view(Instant now) const {
           .offered_constants = membership_.offered_constants(),
           .demand = subleases_.demand(),
           .quarantines = ward_.wishes(),
-          .revoked = provenance_.Find(now)};
+          .revoked = provenance_.Find(now),
+          .recipe = recipe_.change()};
 }
 
 std::uint64_t Region::Awaited() const {
@@ -155,6 +157,27 @@ void Region::OnRenewed(ConnectionId connection, const Identity& credential, Inst
     provenance_.OnShown(place->rank->hello.session, credential, now);
 }
 
+void Region::OnHello(ConnectionId connection, Applicant applicant, Instant now) {
+  const proto::RecipeClaim claim = std::exchange(applicant.recipe, {});
+  provenance_.OnShown(applicant.session, applicant.credential, now);
+  membership_.OnHello(connection, std::move(applicant), now);
+  const auto place = roster_.Find(connection);
+  if (!place) return;
+  recipe_.OnClaim(*place, claim);
+  if (run_.recipe) SendRecipe(connection);
+}
+
+void Region::OnRemoved(SiteId site) {
+  collector_.OnRemoved(site);
+  recipe_.OnRemoved(site);
+}
+
+void Region::SendRecipe(ConnectionId connection) {
+  proto::ToSite message;
+  *message.mutable_recipe() = recipe_.run();
+  driver_.Send(connection, std::move(message));
+}
+
 void Region::OnMessage(ConnectionId connection, const proto::FromSite& message, Instant now) {
   const auto place = roster_.Find(connection);
   if (!place) return;
@@ -179,6 +202,7 @@ Status Region::Handle(const Roster::Place& place, const proto::FromSite& message
     subleases_.OnClaim(*place.rank, message.heartbeat().claim(),
                        std::min(step_seconds, kLongestStepSeconds));
   }
+  if (message.heartbeat().has_recipe()) recipe_.OnClaim(place, message.heartbeat().recipe());
   if (message.has_offer()) return collector_.OnOffer(place, message.offer(), now);
   if (message.has_leaving()) {
     place.rank->leaving = true;
@@ -251,6 +275,7 @@ RegionStatus Region::status() const {
   RegionStatus status = log_.Report(roster_, rounds_, subleases_, mail_.books());
   meter_.Describe(status.sites);
   ward_.Describe(status.sites);
+  recipe_.Describe(roster_, status.sites);
   status.round = feed_.round();
   return status;
 }
@@ -314,7 +339,7 @@ void Region::RunRounds(Instant now) {
   const auto collect = [&](const std::vector<SiteId>& sites) {
     std::vector<SiteUpdate> updates = collector_.Collect(sites);
     ward_.Hear(updates);
-    return suspects_.Sift(sites, std::move(updates), now);
+    return returners_.Sift(sites, std::move(updates));
   };
   if (!effects.gather.empty()) Gather(collect(effects.gather), now);
   if (!effects.close) return;

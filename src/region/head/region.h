@@ -14,8 +14,9 @@
 #include "region/head/membership.h"
 #include "region/head/pass_queue.h"
 #include "region/head/provenance.h"
+#include "region/head/recipe_keeper.h"
+#include "region/head/returners.h"
 #include "region/head/subleases.h"
-#include "region/head/suspects.h"
 #include "region/head/ward.h"
 
 namespace headwater::regional {
@@ -26,10 +27,7 @@ class Region : private Membership::Listener {
   Region(const ClusterConfig& config, RegionId self, std::uint64_t hub_nonce, RegionDriver& driver);
 
   // From connections.
-  void OnHello(ConnectionId connection, Applicant applicant, Instant now) {
-    provenance_.OnShown(applicant.session, applicant.credential, now);
-    membership_.OnHello(connection, std::move(applicant), now);
-  }
+  void OnHello(ConnectionId connection, Applicant applicant, Instant now);
   void OnBadHello(ConnectionId connection, const std::string& name, const std::string& reason) {
     membership_.OnBadHello(connection, name, reason);
   }
@@ -78,11 +76,12 @@ class Region : private Membership::Listener {
   [[nodiscard]] std::size_t connections() const { return roster_.places().size(); }
 
  private:
-  void OnRemoved(SiteId site) override { collector_.OnRemoved(site); }
+  void OnRemoved(SiteId site) override;
   void Seed(SiteUpdate weights, const std::optional<RegionalLabel>& label) override;
 
   Status Handle(const Roster::Place& place, const proto::FromSite& message, Instant now);
   void OnUploaded(ConnectionId connection, const Squares& squares, Instant now);
+  void SendRecipe(ConnectionId connection);
   void FeedModels();
   void SeatSites(Instant now);
   void RunRounds(Instant now);
@@ -109,9 +108,10 @@ class Region : private Membership::Listener {
   SiteLog log_;
   Mail mail_;
   Membership membership_;
+  RecipeKeeper recipe_;
   Meter meter_;
   Collector collector_;
-  Suspects suspects_{rounds_, model_};
+  Returners returners_{rounds_, model_};
   PassQueue passes_;
   RunView run_;
   Subleases subleases_;

@@ -55,10 +55,8 @@ class RegionalModel {
 
   // As in RegionalTier.
   void Grant(std::uint64_t incarnation) { delta_.Grant(incarnation); }
-  void Recall(const Books& books) { delta_.Recall(books); }
   [[nodiscard]] bool misjudged() const { return delta_.misjudged(); }
   void SetNewest(std::uint64_t version) { delta_.SetNewest(version); }
-  void HearOtherRegions(const StepSize& size) { delta_.HearOtherRegions(size); }
   void Void(std::uint64_t before) { void_ = void_ || version_.number < before; }
   void SetMissedOutage(const MissedOutage& outage) { delta_.SetMissedOutage(outage); }
   [[nodiscard]] RegionalTier::Move MoveOnto(const Layout& layout, const Version& version) const;
@@ -75,10 +73,10 @@ class RegionalModel {
     return delta_.Refuse(update, std::move(reason));
   }
 
-  // The updates that would be limited if they came now. It may come during a pass.
-  [[nodiscard]] std::vector<bool> FindSuspects(std::span<const SiteUpdate> updates, Duration round,
-                                               Instant now) const {
-    return delta_.FindSuspects(updates, round, now);
+  // As in OpenDelta. It may come during a pass.
+  [[nodiscard]] bool AwaitsPeers(const SiteUpdate& update, std::span<const SiteUpdate> all,
+                                 Duration round) const {
+    return delta_.AwaitsPeers(update, all, round);
   }
 
   [[nodiscard]] double open_steps() const { return delta_.counted_steps(); }

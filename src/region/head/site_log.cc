@@ -85,7 +85,7 @@ void SiteLog::Settled(const UpdateOutcome& outcome) {
   }
   site->second.note_lasts = std::max(0, site->second.note_lasts - 1);
   if (IsCutBack(outcome.cutback)) {
-    Note(site->second, outcome.cutback.has_limit(),
+    Note(site->second,
          fmt::format("update {} was {}", outcome.sources.at(0).update, Explain(outcome.cutback)));
   }
   if (status.state.empty()) {
@@ -96,19 +96,13 @@ void SiteLog::Settled(const UpdateOutcome& outcome) {
 void SiteLog::Judged(const std::string& name, const proto::Judgement& judgement) {
   const auto site = sites_.find(name);
   if (site == sites_.end() || (judgement.applied() && !judgement.has_cutback())) return;
-  Note(site->second, judgement.cutback().has_limit(),
-       fmt::format("its work in delta {} was {}", FromProto(judgement.delta()).Text(),
-                   judgement.applied() ? Explain(judgement.cutback()) : "refused"));
+  Note(site->second, fmt::format("its work in delta {} was {}", FromProto(judgement.delta()).Text(),
+                                 judgement.applied() ? Explain(judgement.cutback()) : "refused"));
 }
 
-void SiteLog::Note(Site& site, bool limited, std::string note) {
-  const bool was_limited = site.limited && site.note_lasts > 0;
-  // A limit points to a mistake, so no lesser note hides it.
-  if (was_limited && !limited) return;
-  if (limited && !was_limited) spdlog::warn("site \"{}\": {}", site.status.name, note);
+void SiteLog::Note(Site& site, std::string note) {
   site.note = std::move(note);
   site.note_lasts = kUpdatesOfANote;
-  site.limited = limited;
 }
 
 std::vector<SiteReceipt> SiteLog::Receipts(const std::string& name) const {

@@ -35,10 +35,9 @@ class SiteLog {
     // The last time that its work counted for less, and for how many more updates that is shown.
     std::string note;
     int note_lasts = 0;
-    bool limited = false;
   };
 
-  static void Note(Site& site, bool limited, std::string note);
+  static void Note(Site& site, std::string note);
 
   RegionStatus totals_;
   std::map<std::string, Site> sites_;

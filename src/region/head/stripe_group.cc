@@ -181,7 +181,7 @@ Result<StripeGroup::Answer> StripeGroup::OnUploaded(StripeId stripe,
   Update& update = found->second;
   if (!update.uploading[stripe]) return NotDue(stripe);
   update.squares += {uploaded.finite(), uploaded.parameter_squares(), uploaded.buffer_squares(),
-                     uploaded.patches()};
+                     uploaded.patches(), uploaded.block_squares()};
   if (update.uploading.reset(stripe).any()) return Answer{};
   Answer answer{.uploaded = update.first_rank, .squares = std::move(update.squares)};
   updates_.erase(found);

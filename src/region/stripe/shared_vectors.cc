@@ -29,6 +29,7 @@ SealedDelta SharedVectors::Seal(const SealOrder& order) {
     pieces.push_back(std::exchange(state.piece, {}));
     if (!state.change.empty()) changes.push_back(std::exchange(state.change, {}));
     delta.squares += state.squares;
+    delta.block_squares = std::max(delta.block_squares, state.squares);
     if (tiles_[index].values.end() == layout_.shard(tiles_[index].shard).end()) {
       delta.pieces.push_back(MakeBlob(JoinTiles(std::exchange(pieces, {}))));
       delta.changes.push_back(changes.empty() ? delta.pieces.back()

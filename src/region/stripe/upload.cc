@@ -51,6 +51,7 @@ Status Upload::Add(const proto::Chunk& chunk, Bytes body) {
       part_.squares.finite = false;
     } else if (run.range.first < parameter_values_) {
       part_.squares.parameters += *squares;
+      part_.squares.block = std::max(part_.squares.block, *squares);
       TakePatches({run.range, run.gaps}, run.bytes.Of(body));
     } else {
       part_.squares.buffers += *squares;

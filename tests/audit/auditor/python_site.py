@@ -56,6 +56,7 @@ def main(options):
     arrays = {name: np.zeros(options.cells, np.float32) for name in names}
     state = options.seen_digest and {"version": options.seen_version, "digest": options.seen_digest}
     settings = {"credentials": options.credentials, "state": state, "buffers": names[1::2]}
+    settings["largest_step"] = float("inf")
     site = attempt("joined", lambda: headwater.ArraySite(arrays, options.hub, **settings))
     asked = set()
     for number in (signal.SIGUSR1, signal.SIGUSR2, signal.SIGTERM):

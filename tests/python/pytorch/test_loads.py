@@ -214,7 +214,7 @@ def test_a_load_that_is_no_larger_than_a_step_is_undone_too(any_run, caplog):
 
 
 def test_a_loop_may_go_on_from_a_checkpoint_at_a_higher_rate(run):
-    loop = Climber(run)
+    loop = Climber(run, peak_rate=10 * RATE)
     loop.climb(20)
     announce(loop.model, first_weights())
     loop.optimizer.param_groups[0]["lr"] = 10 * RATE

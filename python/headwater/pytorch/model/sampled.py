@@ -58,11 +58,11 @@ def as_values(view: torch.Tensor) -> Values:
     return view.double().cpu().numpy()
 
 
-def mean_square_between(before: Values, after: Values) -> float:
+def mean_square_between(before: Values, after: Values, shares: Values) -> float:
     """Places that aren't finite, such as a mask's, count as unmoved."""
     with np.errstate(all="ignore"):
-        squares = np.square(after - before)
-        return float(squares.sum(where=np.isfinite(squares))) / max(1, squares.size)
+        squares = np.square(after - before) * shares
+        return float(squares.sum(where=np.isfinite(squares)))
 
 
 def differ(left: Values, right: Values) -> Flags:
@@ -78,6 +78,7 @@ class Sampler:
         self._groups: list[list[torch.Tensor]] = []
         self._order = torch.zeros(0, dtype=torch.int64, device="cpu")
         self._tensor_of = np.zeros(0, np.intp)
+        self.shares: Values = np.zeros(0)  # Of all the tensors' values, for each in the sample.
         self._first_orders: dict[tuple[int, torch.Size], list[int]] = {}
         self._takes: list[Callable[[], object]] = []  # These refill the samples that are no views.
 
@@ -90,6 +91,9 @@ class Sampler:
         if addresses != self._addresses:
             self._addresses, self._takes = addresses, []
             self._aim([self._sample_of(*each) for each in enumerate(tensors)])
+            sizes = np.array([plain(each).numel() for each in tensors], float)[self._tensor_of]
+            sizes /= np.bincount(self._tensor_of)[self._tensor_of]
+            self.shares = sizes / max(1, sizes.sum())
         for take in self._takes:
             take()
         groups = [torch.cat(views).double() for views in self._groups]

@@ -113,7 +113,7 @@ class Formulas:
 
     def check(self, optimizer: Optimizer, parts: Iterable[Optimizer] = ()) -> None:
         """Raises if a step's decay would be unknown. `parts` have stepped inside its steps."""
-        optimizer = _inner(optimizer)
+        optimizer = stepping(optimizer)
         name, stated = type(optimizer).__name__, self._stated_for(optimizer)
         if stated is None and not _known_rule(optimizer):
             for key in (key for each in (optimizer, *parts) for key in _settings_of_decay(each)):
@@ -138,7 +138,7 @@ class Formulas:
 
         The rate doesn't count, since a schedule may take it anywhere.
         """
-        optimizer = _inner(optimizer)
+        optimizer = stepping(optimizer)
         rule = _known_rule(optimizer) if self._stated_for(optimizer) is None else None
         rounds_once = group.get("fused") or _step_of(optimizer) not in DECAYS_APART
         if rule and rounds_once and rule(optimizer, group | {"lr": 1}):
@@ -157,7 +157,7 @@ class Formulas:
 
     def of(self, optimizer: Optimizer, group: Group) -> Callable[[torch.Tensor], Taken]:
         """What the step that has just been made took off each parameter of that group."""
-        optimizer = _inner(optimizer)
+        optimizer = stepping(optimizer)
         if stated := self._stated_for(optimizer):
             return lambda parameter: Taken(_checked(stated(group, parameter)), is_stated=True)
         rule = _known_rule(optimizer) if stated is None else None
@@ -219,7 +219,7 @@ class Decay:
                 self._sums.setdefault(is_stated and self._is_unbiased, Counter())[index] += share
 
 
-def _inner(optimizer: Optimizer) -> Optimizer:
+def stepping(optimizer: Optimizer) -> Optimizer:
     """The one inside ZeroRedundancyOptimizer has the rule."""
     is_zero = any(kind.__name__ == "ZeroRedundancyOptimizer" for kind in type(optimizer).__mro__)
     return getattr(optimizer, "optim", optimizer) if is_zero else optimizer

@@ -48,7 +48,7 @@ class Gauge:
     def _read_after_step(self) -> None:
         def use(sample: Values) -> None:
             self.last_step = self.before_step, sample
-            self._step_squares += mean_square_between(self.before_step, sample)
+            self._step_squares += mean_square_between(self.before_step, sample, self.sampler.shares)
             with np.errstate(all="ignore"):
                 moves = np.nan_to_num(abs(sample - self.before_step), posinf=0)
             self._usual = np.maximum(self._usual * np.where(moves, FADING, 1), moves)

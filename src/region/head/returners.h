@@ -1,5 +1,4 @@
-// Keeps back an update that would be limited for its size, until its peers have been seen. Sites
-// are often a few rounds apart, so the first to follow a schedule's jump looks like a bad one.
+// Keeps back a site's work of an outage, until its peers have brought theirs.
 #pragma once
 
 #include <span>
@@ -10,14 +9,13 @@
 
 namespace headwater::regional {
 
-class Suspects {
+class Returners {
  public:
-  Suspects(Rounds& rounds, const RegionalModel& model) : rounds_(rounds), model_(model) {}
+  Returners(Rounds& rounds, const RegionalModel& model) : rounds_(rounds), model_(model) {}
 
   // Takes what the rounds hand on, with an update for each site. Returns those that go on now, with
   // any that were held before.
-  std::vector<SiteUpdate> Sift(std::span<const SiteId> sites, std::vector<SiteUpdate> updates,
-                               Instant now);
+  std::vector<SiteUpdate> Sift(std::span<const SiteId> sites, std::vector<SiteUpdate> updates);
 
  private:
   Rounds& rounds_;

@@ -1,0 +1,75 @@
+# The recipe
+
+## The problem
+
+[The size limit](one-bad-site.md) inferred a wrong rate from the sizes of a site's work, its peers' and its past. After four releases it had 13 constants, a record in the ledger for each member, and eight known failures.
+In each failure, a sound site and a wrong one sent the same sizes: a schedule that jumps in an outage, a second phase, a peer whose rate is too low. More rules on sizes could only move the error.
+Limited work also made its samples done, with a fiftieth of their weight.
+
+The site knows its rate, so nothing has to be inferred. An earlier trial checked each site against a declared schedule, and showed two traps. A right rate isn't enough, since SGD with a wrong loss scale ended at a loss of a million. And the run's step leaps when an outage ends.
+It hadn't tried a run in which nobody declares anything, which is the usual run.
+
+## Who checks what
+
+| Option | Why it was or wasn't taken |
+|---|---|
+| Hubs bound updates by the ledger's recipe | A hub with an empty disk or in a cut has no recipe or an old one. Each change would need a rule for work that is on its way |
+| **The site's library checks each step, and puts the allowance into its offer** | The hub and the leader only compare two numbers. Work is judged by the recipe that its site knew, so restarts and cuts need no code. It trusts the library, as the run does anyway |
+
+So the weigher's testimony, the screen's history, a site's record of its earlier sizes and the leader's holding of suspects are gone.
+
+## The default ceiling
+
+The first idea was the rate that the first site's optimizer was made with, and nothing more. Loops that warm up by hand break that. They make the optimizer with 0, with 1, with the warm-up's first rate, or with its class's default.
+All of these would be stopped in mid-run, or have no ceiling worth the name. The options were weighed on paper, and the last was then tested:
+
+| A site may pass the ceiling if | Trouble |
+|---|---|
+| Never | Stops those sound loops |
+| Its rate grows smoothly | A site whose own schedule has 100 times the peak warms up through the ceiling |
+| Most of its peers do | Peers again: a sound site is refused while the others are late, or in an outage |
+| It is the first site | The others are stopped when they are ahead of the ledger, or cut off from it |
+| **It grows smoothly, and stays under the first site's line** | A little state in the ledger |
+
+While the first site's rate rises, it tells the ledger each time that the rate has grown by a quarter, which is about 20 entries in a warm-up. Other sites extend that point with the square of the step, since a cosine warm-up begins so.
+Once the run has made twice the steps with no rise, the line ends and the ceiling is firm. If the first site has gone by then, any site that kept to its line goes on in its place.
+
+The simulator's sites set their rate by the versions, and our first check stopped one in 10 of 16 seeds. Their rate stands still while they make steps, so the line ended early, and then the rate leapt.
+The line now ends only by the versions' steps, and a rate may leap as far as those have.
+
+Sites may have 4 times the ceiling. That covers rates that are scaled with the batch, and the lag of the ledger. In the earlier trial, a site at 4 times the rate did no harm. A declared ceiling is exact.
+A site is compared at `join` by its peak, so that a wrong one fails in its first second, and not halfway through a warm-up.
+
+A group or an optimizer that a loop makes in mid-run may have any rate. A wrong launch shows at `join`, and a loop that unfreezes layers mustn't stop after a day.
+
+**What stays.** A first site with too high a rate sets too high a ceiling. The size limit caught that once two sound peers had joined. Lowering the ceiling by a majority would stop a sound first phase when the next phase's sites join early.
+So each other site warns, `status` names them, and one command corrects the ceiling or declares it beforehand.
+
+## The largest step
+
+The earlier trial saw Adam's steps stay under its rate, but with clipped gradients. After a leap of the gradients, the first moment is ahead of the second, and steps reach `(1 - b1) / sqrt((1 - b2) (1 - b1^2 / b2))` times the rate.
+That is 1.2 for betas of 0.9 and 0.95, and 7.3 for PyTorch's default. The allowance uses that bound, since a refused sound update costs more than a loose bound: Adam's wrong rates are stopped at the site anyway.
+
+| Beside the steps, an update holds | Room |
+|---|---|
+| The noise of its own codes: 0.17 of it at 4 bits, and 0.63 for the worst block (calculated) | 1.5 times |
+| The last update's noise, which is large after an outage | Half of the last allowance |
+| The rounding of a model into bf16, even at a rate of zero | One unit in the last place of each weight |
+| Declared edits | Their length, which the site measures |
+
+400 steps of noise at 20 times the size add up to 400 sound steps that agree. So an update of 8 steps or more is also judged by its single steps, which sites already measured on a sample. A shorter one isn't, since the sample may hit one rare, large value.
+The bar was 45 steps at first, and a test with three wrong sites then got updates through whenever a busy machine made them long. PyTorch's sample has as many values of a bias as of a matrix, so it now weighs each by its tensor's size.
+
+## Tokens
+
+A sample's length isn't known to the hub, and a first site's samples may all be short. So no default follows, and the operator declares the most tokens of a sample or a step.
+Without that, the [checks against a site's past](miscounts.md) stay for a site with peers, since they catch a jump that nothing else would. A run's only site is now believed if the jump comes in the middle of its loop. That ends the holding back of a batch that grows, and lets a miscount through there.
+We first believed any site with no peer. Two old tests showed that this also frees a wrong launch that is the first to return to a restarted hub.
+
+## True limits
+
+- **A member that sends plausible but useless work.** For each fault that [the manual lists](../docs/broken-members.md#what-hubs-dont-catch), a sound site with other data, another optimizer or noise for privacy sends the same updates. Whatever a hub does to one, it does to the other.
+  Scoring updates on held-out data ranked random gradients above a sound site, and refused a site for its language. Only training the batch again would tell. A known answer would catch faulty arithmetic, but not bad data or a fault that comes and goes.
+- **A loop's own miscounted tokens.** A site with 8 times the batch and one that counts each token 8 times send the same counts, at the same times, in updates of the same size. With a loop's own data, or samples of unstated length, the hub has no other measure.
+- **A small flipped bit in open work.** The open delta changes in every round, so no digest covers it, and a value that is off by a few steps is one that training could have made. Only computing all of it twice would tell.
+  A flip turns a value under 1 either into one under 2, or into one over 1e19. The bound for each block catches the second kind in a model of any size. It catches the first only where steps are small, since sparse rows and whitening need room.
