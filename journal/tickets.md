@@ -74,6 +74,7 @@ An earlier objection was that a loop which never reads the trial's set would get
 ## What stays a limit
 
 - **A false word.** A loop that clears its gradients and still names their batches loses them. Only the loop knows what is in its gradients, since stacks keep them in buffers of their own.
+  The site does see a step of torch's own optimizers that has no gradient at all, and counts none of its samples. Another optimizer may train without gradients.
 - **Two samples that are never trained apart.** If each step holds one of each, and neither set has another, no step can tell which is bad.
 - **The last pass waits for a cut to heal.** Whether samples came back depends on verdicts that only a majority has. A site that ended its loop instead could leave them with nobody to train them.
 - **A busy Trainer's last steps.** If the others have ended the run meanwhile, those steps are past the bound on staleness, which forbids applying them. Their samples are listed as not done.
