@@ -34,13 +34,16 @@ The trial had a Python object and a tuple for each sample, and the ranks pickled
 | A hash of the batches in the ranks' vote | No gather, unless a rank names less than its part |
 
 The last measurements are the CPU time of the loop's thread, for taking a batch and stepping a tiny model. They are medians of 280 steps.
-The machine was crowded, and ran about three times slower than in the trial.
+The machine was crowded, and ran two to three times slower than in the trial. Each cell has the range of three alternating runs. The new code also has the exact comparison of the weights.
 
 | Way | Samples | 0.4.0 | With tickets |
 |---|---|---|---|
-| `batches` | 4,096 | 2.1 ms | 4.3 ms |
-| `loader` | 4,096 | 3.6 ms | 4.5 ms |
-| `stream` | 4,096 | 7.5 ms | 11.2 ms |
+| `batches` | 32 | 2.1 to 2.4 ms | 3.3 to 4.2 ms |
+| `batches` | 4,096 | 2.5 to 3.4 ms | 4.5 to 5.8 ms |
+| `loader` | 4,096 | 3.7 to 4.2 ms | 3.9 to 5.3 ms |
+| `stream` | 4,096 | 6.5 to 7.5 ms | 13.7 to 14.1 ms |
+
+A stream's means are closer, 9.8 to 11.3 ms against 13.9 to 14.1 ms, since 0.4.0 made an object for each row, and paid for that in collections.
 
 Without `give_back`, the ledger lists every sample that a loop passed by as a repeat, since the loop may have trained it. Two ranks that dropped 40% of their rows had 22 repeats listed among 48 samples, and had trained one twice.
 
