@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <cstring>
 #include <limits>
@@ -18,8 +19,10 @@ namespace {
 using Exact = long double;
 static_assert(std::numeric_limits<Exact>::digits >= 64);
 
-// A billion values of this size are still within what a hub takes.
+// A larger float is a mask, or a minimum of nothing yet, and has no part in a mean.
 constexpr float kLargestOrdinary = 1e9;
+// A statistic that the loop has driven beyond this is spoiled.
+constexpr float kLargestSound = 1e14;
 
 struct StandIn {
   float term;
@@ -30,6 +33,8 @@ constexpr Exact kInfinity = std::numeric_limits<Exact>::infinity();
 constexpr Exact kLargestFloat = std::numeric_limits<float>::max();
 constexpr Exact kLargestBFloat16 = 0x1.FEp127L;
 constexpr Exact kLargestDouble = std::numeric_limits<double>::max();
+constexpr float kAboveFloats = 0x1.000114p-100F;
+constexpr float kBelowFloats = 0x1.000116p-100F;
 constexpr std::array<StandIn, 10> kStandIns{
     {{0x1.000102p-100F, kInfinity},
      {0x1.000104p-100F, -kInfinity},
@@ -39,8 +44,8 @@ constexpr std::array<StandIn, 10> kStandIns{
      {0x1.00010Ep-100F, -kLargestFloat},
      {0x1.000110p-100F, kLargestBFloat16},
      {0x1.000112p-100F, -kLargestBFloat16},
-     {0x1.000114p-100F, kLargestDouble},
-     {0x1.000116p-100F, -kLargestDouble}}};
+     {kAboveFloats, kLargestDouble},
+     {kBelowFloats, -kLargestDouble}}};
 
 // Calls use(a value of the C++ type). The 8-bit floats go as bytes.
 template <typename Use>
@@ -107,7 +112,38 @@ Exact Replaced(Exact value) {
 
 bool IsOrdinary(Exact value) { return std::abs(value) <= kLargestOrdinary; }
 
+// A double beyond the floats has 62 bits that vary. Two floats carry 31 of them each, and are far
+// from zero, from the stand-ins and from infinity. The term before them has the double's sign.
+constexpr std::uint64_t kTopBit = std::uint64_t{1} << 62;  // Every such double has it.
+constexpr std::uint32_t kLeastCarrier = 1U << 28;
+
+float CarrierOf(std::uint64_t bits) {
+  const auto low = static_cast<std::uint32_t>(bits);
+  return std::bit_cast<float>((low << 31) | (kLeastCarrier + ((low << 1) >> 2)));
+}
+
+std::uint64_t BitsIn(float carrier) {
+  const auto bits = std::bit_cast<std::uint32_t>(carrier);
+  return (((bits - kLeastCarrier) << 2) >> 1) | (bits >> 31);
+}
+
+void Pack(double value, std::span<float> terms) {
+  const auto bits = std::bit_cast<std::uint64_t>(value);
+  terms[0] = value > 0 ? kAboveFloats : kBelowFloats;
+  terms[1] = CarrierOf(bits >> 31);
+  terms[2] = CarrierOf(bits);
+}
+
+// In a sum of floats, the later terms are far smaller than the first.
+bool IsPacked(std::span<const float> terms) {
+  return terms.size() == 3 && terms[1] != 0 &&
+         (terms[0] == kAboveFloats || terms[0] == kBelowFloats || std::isinf(terms[0]));
+}
+
 void Split(Exact value, std::span<float> terms) {
+  if (std::isfinite(value) && std::abs(value) > kLargestFloat) {
+    return Pack(static_cast<double>(value), terms);
+  }
   for (float& term : terms) {
     term = static_cast<float>(value);
     value -= term;
@@ -115,8 +151,11 @@ void Split(Exact value, std::span<float> terms) {
 }
 
 Exact Join(std::span<const float> terms) {
-  const bool is_revealed = terms.size() > 1 && std::isinf(terms[0]) && StandsForExtreme(terms[1]);
-  const Exact sum = is_revealed ? terms[1] : Sum(terms);
+  if (IsPacked(terms)) {
+    const auto size = std::bit_cast<double>(kTopBit | BitsIn(terms[1]) << 31 | BitsIn(terms[2]));
+    return terms[0] == kBelowFloats || terms[0] < 0 ? -size : size;
+  }
+  const Exact sum = Sum(terms);
   const auto* stand_in = std::ranges::find(kStandIns, sum, &StandIn::term);
   return stand_in == kStandIns.end() ? sum : stand_in->value;
 }
@@ -144,21 +183,21 @@ void RevealStandIns(DType dtype, std::span<float> terms) {
   const std::size_t count = FactsOf(dtype).terms;
   for (std::size_t at = 0; at < terms.size(); at += count) {
     const std::span<float> value = terms.subspan(at, count);
-    const auto* stand_in = std::ranges::find(kStandIns, Sum(value), &StandIn::term);
-    if (stand_in == kStandIns.end()) continue;
+    const bool has_stand_in = std::ranges::count(kStandIns, Sum(value), &StandIn::term) != 0;
+    if (!has_stand_in && !IsPacked(value)) continue;
+    const Exact whole = Join(value);
     std::ranges::fill(value, -0.0F);
-    if (std::abs(stand_in->value) == kLargestDouble && count > 1) {
-      value[0] = std::copysign(HUGE_VALF, stand_in->value > 0 ? 1.0F : -1.0F);
-      value[1] = stand_in->term;
-    } else {
-      value[0] = static_cast<float>(stand_in->value);
+    if (count == 3 && std::isfinite(whole) && std::abs(whole) > kLargestFloat) {
+      Pack(static_cast<double>(whole), value);
     }
+    value[0] = std::abs(whole) > kLargestFloat ? (whole > 0 ? HUGE_VALF : -HUGE_VALF)
+                                               : static_cast<float>(whole);
   }
 }
 
 bool StandsForExtreme(float term) {
-  if (term < kStandIns.front().term || term > kStandIns.back().term) return false;
-  return std::isfinite(term) && !IsOrdinary(Join({&term, 1}));
+  const bool may_stand_in = term >= kStandIns.front().term && term <= kStandIns.back().term;
+  return std::isfinite(term) && !IsOrdinary(may_stand_in ? Join({&term, 1}) : term);
 }
 
 void ToSnapshot(DType dtype, const std::byte* values, const std::byte* taken,
@@ -172,10 +211,9 @@ void ToSnapshot(DType dtype, const std::byte* values, const std::byte* taken,
     Exact value = Load(dtype, values + byte);
     const bool is_taken = std::memcmp(values + byte, taken + byte, type.bytes) == 0;
     if (is_taken || IsOrdinary(value)) value = Replaced(value);
-    if ((is_narrow_float || dtype == DType::kFloat64) && !IsOrdinary(value) && is_taken) {
-      std::ranges::fill(terms, 0.0F);
-    } else if (!std::isfinite(value)) {
-      std::ranges::fill(terms, static_cast<float>(value));
+    const bool is_float = is_narrow_float || dtype == DType::kFloat64;
+    if (is_float && !is_taken && !(std::abs(value) <= kLargestSound)) {
+      std::ranges::fill(terms, HUGE_VALF);
     } else {
       Split(value, terms);
       std::ranges::transform(terms, terms.begin(), WriteOf);

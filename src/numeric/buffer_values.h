@@ -15,17 +15,16 @@ void ToTerms(DType dtype, const std::byte* values, std::span<float> terms);
 // Integers are rounded, and kept within their type.
 void FromTerms(std::span<const float> terms, DType dtype, std::byte* values);
 
-// Puts the values in place of their stand-ins. FromTerms takes the result too, so the largest
-// double becomes an infinity that has the stand-in as its second term.
+// Puts the values in place of their stand-ins. FromTerms takes the result too, so a double
+// beyond the range of fp32 becomes an infinity whose other terms have its bits.
 void RevealStandIns(DType dtype, std::span<float> terms);
 
-// Whether the term stands for a value that has no mean with others, such as an infinity.
+// Whether the term is, or stands for, a value that has no mean with others, such as an infinity.
 bool StandsForExtreme(float term);
 
 // The loop's values as writes, as in numeric/buffer_writes.h. A float that is huge or not finite,
-// and what was `taken` from the run, is a mask, or a minimum of nothing yet. It goes as its
-// stand-in, or is left out if it has none. Any other such value goes as it is, so that the hub
-// refuses it.
+// and what was `taken` from the run, is a mask, or a minimum of nothing yet. It goes whole, or as
+// its stand-in. Any other such value goes as an infinity, so that the hub refuses it.
 void ToSnapshot(DType dtype, const std::byte* values, const std::byte* taken,
                 std::span<float> writes);
 

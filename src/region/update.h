@@ -51,14 +51,12 @@ struct EncodedChunk {
 struct Squares {
   bool finite = true;
   double parameters = 0;
-  double buffers = 0;
   proto::Patches patches{};
   double block = 0;  // Of the largest run of parameters.
 
   Squares& operator+=(const Squares& other) {
     finite = finite && other.finite;
     parameters += other.parameters;
-    buffers += other.buffers;
     block = std::max(block, other.block);
     patches.MergeFrom(other.patches);
     return *this;

@@ -10,7 +10,7 @@
 
 #include "base/runs.h"
 #include "client/site/host_arithmetic.h"
-#include "main/known_bug.h"
+#include "numeric/buffer_values.h"
 #include "numeric/buffer_writes.h"
 #include "numeric/kernels.h"
 
@@ -314,21 +314,14 @@ TEST(Weights, ACountThatGrowsPast24BitsIsSentExactly) {
   EXPECT_EQ(std::accumulate(terms.begin(), terms.end(), 0.0), count[0]);
 }
 
-TEST(Weights, KnownBugSoIsTheNarrowCountOfARunFromAnEarlierRelease) {
-  std::vector<std::int64_t> count{0};
-  Rank rank({Whole("count", count, DType::kInt64, true)});
-  count[0] = (1 << 24) + 1;
-  const double sent = rank.Snapshot(1).at(0);
-  KnownBug([&] { EXPECT_EQ(sent, count[0]); });
-}
-
-TEST(Weights, ASnapshotHasNoHugeValueThatTheLoopHasNotChanged) {
+TEST(Weights, ASnapshotHasTheHugeValuesOfTheRunAndSpoilsAnyOther) {
   constexpr float kStandsForInfinity = 0x1.000102p-100F;
-  std::vector<float> least{INFINITY, INFINITY, -3e38F, 3e38F};
-  Rank rank({Whole("least", least, DType::kFloat32, true)});
-  least[1] = 2;
-  least[3] = 1e30F;
-  EXPECT_THAT(rank.Snapshot(4), testing::ElementsAre(kStandsForInfinity, 2, 7, 1e30F));
+  const std::vector<float> least{INFINITY, 2, -3e38F, 1e30F};
+  std::vector<float> writes(4);
+  const std::vector<float> taken{INFINITY, INFINITY, -3e38F, 3e38F};
+  ToSnapshot(DType::kFloat32, std::as_bytes(std::span(least)).data(),
+             std::as_bytes(std::span(taken)).data(), writes);
+  EXPECT_THAT(writes, testing::ElementsAre(kStandsForInfinity, 2, -3e38F, INFINITY));
 }
 
 TEST(Weights, AnFp8BufferMatchesOnlyItsOwnTypeAndAnyOtherFloatMatchesAll) {

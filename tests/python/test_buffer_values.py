@@ -1,10 +1,7 @@
 """A running site's buffers are its own, and a version has a recent snapshot of them."""
 
-from contextlib import nullcontext
-
 import numpy as np
 import pytest
-from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun, step_until
 from open_site import OpenSite
 from safetensors.numpy import load_file
@@ -62,19 +59,19 @@ def test_a_buffer_may_go_back_to_the_extreme_value_that_it_began_with(run, close
     site.step()
     site.leave(PATIENCE_S)
     found = run.exported()["gates"]
-    with known_bug("that value has no stand-in") if closed == -1e30 else nullcontext():
-        np.testing.assert_array_equal(found, gates)
+    np.testing.assert_array_equal(found, gates)
 
 
-def test_an_extreme_value_has_no_part_in_the_mean_of_sites_buffers(run):
-    lows = np.full((2, 2), np.inf, np.float32)
+@pytest.mark.parametrize("extreme", [np.inf, 2.0**100])
+def test_an_extreme_value_has_no_part_in_the_mean_of_sites_buffers(run, extreme):
+    lows = np.full((2, 2), extreme, np.float32)
     sites = [join(run, low=low) for low in lows]
     lows[0, 0] = lows[1, 1] = 5
 
     def has_both():
         pass_versions(sites[0], *(site.step for site in sites))
         found = {*run.exported()["low"].tolist()}
-        assert found <= {5, np.inf}
+        assert found <= {5, extreme}
         return found == {5}
 
     step_until(has_both)

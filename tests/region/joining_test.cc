@@ -308,5 +308,27 @@ TEST_P(Joining, RanksTakeTheNarrowCountOfARunFromAnEarlierRelease) {
   EXPECT_EQ(count, 7);
 }
 
+TEST_P(Joining, ASiteStopsBeforeSuchARunRoundsItsCount) {
+  const TensorSpec spec{"count", {}, DType::kInt64, true};
+  std::vector<TensorSpec> model = TestModel();
+  model.push_back(spec);
+  TestHub hub = MakeHub();
+  hub.layout = std::make_shared<Layout>(*Layout::Of(model));
+  hub.Begin(7);
+  std::int64_t count = 0;
+  TestSite site(hub, "site");
+  site.options.tensors.push_back({spec, &count, 0, 1});
+  ASSERT_TRUE(site.Join().ok());
+  count = 1 << 24;
+  site.Step(1, 10, {});
+  site.site->BeforeUpdate();
+  ++count;
+  for (const Status& status : {site.site->Step(10), site.site->Leave()}) {
+    ASSERT_FALSE(status.ok());
+    EXPECT_THAT(status.error().message, testing::HasSubstr("'count' has the value 16777217"));
+  }
+  EXPECT_TRUE(site.record().updates.empty());
+}
+
 }  // namespace
 }  // namespace headwater::regional

@@ -81,7 +81,6 @@ class DrivenRegion : RegionDriver {
     uploaded.set_update(order.update());
     uploaded.set_finite(squares.finite);
     uploaded.set_parameter_squares(squares.parameters);
-    uploaded.set_buffer_squares(squares.buffers);
   }
 
   void Tick(Duration time) {

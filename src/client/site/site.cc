@@ -17,6 +17,7 @@
 #include "client/site/exchange.h"
 #include "client/site/exit.h"
 #include "client/site/host_arithmetic.h"
+#include "client/site/narrow_counts.h"
 #include "client/site/own_recipe.h"
 #include "client/site/pace.h"
 #include "client/site/peers.h"
@@ -86,6 +87,7 @@ class TrainingSite final : public Site {
       : events_(std::move(options.events)),
         overlap_(options.overlap),
         tensors_(options.tensors.size()),
+        narrow_counts_(options.tensors),
         rounding_(RoundingOf(options.tensors)),
         arithmetic_(*arithmetic) {
     for (std::size_t index = 0; index < tensors_; ++index) {
@@ -199,6 +201,11 @@ class TrainingSite final : public Site {
     const Duration took = stopwatch.started - std::exchange(stepped_at_, stopwatch.started);
     if (tokens > 0) exchange_->SetPace(pace_.Add(ToSeconds(took)));
     FinishSeal();
+    if (counts_fit_.ok()) counts_fit_ = narrow_counts_.Check();
+    if (!counts_fit_.ok()) {  // Any update would have the rounded count.
+      DropWork();
+      return dropped_ = counts_fit_;
+    }
     exchange_->WithStock([&](Stock& stock, double) {
       stock.OnStep(tokens > 0);
       if (!stock.long_batches().AwaitsVerdicts()) awaited_none_at_ = stepped_at_;
@@ -464,6 +471,7 @@ class TrainingSite final : public Site {
   const SiteEvents events_;
   const bool overlap_;
   const std::size_t tensors_;
+  const NarrowCounts narrow_counts_;
   const double rounding_;               // As in proto::Allowance.
   const Arithmetic& arithmetic_;        // Of weights_.
   std::vector<std::size_t> in_layout_;  // The index of each.
@@ -479,6 +487,7 @@ class TrainingSite final : public Site {
   proto::Allowance sealed_;  // Of the newest update.
   StepGauge gauge_;
   Status dropped_;  // Why steps that came after the newest update will be in none.
+  Status counts_fit_;
   std::future<void> seal_;
   std::uint64_t merged_version_ = 0;
   std::uint64_t updates_ = 0;

@@ -108,7 +108,7 @@ std::string Weights::NameWhatWasNotFinite() const {
   if (!index) return {};
   const TensorSpec& tensor = layout_.tensors()[*index];
   return fmt::format("; tensor \"{}\" isn't finite{}", tensor.name,
-                     tensor.dtype == DType::kFloat64 ? ", or is beyond the range of fp32" : "");
+                     tensor.buffer ? ", or has become huge" : "");
 }
 
 void Weights::Queue(std::shared_ptr<CodedVector> change, std::uint64_t settled) {

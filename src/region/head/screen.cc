@@ -6,7 +6,6 @@
 #include <cmath>
 #include <utility>
 
-#include "base/dtypes.h"
 #include "base/limits.h"
 #include "base/spoiled.h"
 
@@ -19,8 +18,6 @@ constexpr double kSampledRoom = 8;
 constexpr std::uint64_t kLeastSampledSteps = 8;
 // This holds whatever a site has stated.
 constexpr double kTimesWeights = 1000;
-// For all of the values that an update writes to buffers.
-constexpr double kLargestBuffers = 1e14;
 
 double StepsOf(const SiteUpdate& update) {
   return static_cast<double>(std::max<std::uint64_t>(1, update.steps));
@@ -48,19 +45,6 @@ std::string OverAllowance(const SiteUpdate& update, double weights) {
       std::max(update.step_size, found.whole / root / StepsOf(update)));
 }
 
-// A counter, as of tokens or nanoseconds, may have any value of its type.
-double BeyondCounters(double length, const Layout& layout) {
-  if (length <= kLargestBuffers) return length;
-  double counters = 0;
-  for (std::size_t index = 0; index < layout.tensors().size(); ++index) {
-    const TensorSpec& tensor = layout.tensors()[index];
-    if (tensor.buffer && IsInt64(tensor.dtype)) {
-      counters += static_cast<double>(layout.tensor(index).count);
-    }
-  }
-  return std::max(0.0, length - 0x1p64 * std::sqrt(counters));
-}
-
 }  // namespace
 
 UpdateSize SizeOf(const SiteUpdate& update) {
@@ -68,8 +52,7 @@ UpdateSize SizeOf(const SiteUpdate& update) {
     return count == 0 ? 0 : std::sqrt(squares / static_cast<double>(count));
   };
   const Layout& layout = *update.layout;
-  return {update.squares.finite, root_mean(update.squares.parameters, layout.parameter_values()),
-          BeyondCounters(std::sqrt(update.squares.buffers), layout)};
+  return {update.squares.finite, root_mean(update.squares.parameters, layout.parameter_values())};
 }
 
 std::string ScreenWeights(const UpdateSize& weights) {
@@ -96,9 +79,6 @@ std::string ScreenUpdate(const SiteUpdate& update, double weights) {
   const double step = size.parameters / StepsOf(update);
   if (step > kTimesWeights * std::max(1.0, weights) || size.parameters > kLargestWeight)
     return fmt::format("{}: {:.3g} a step, beside weights of {:.3g}", kIsHuge, step, weights);
-  if (size.buffers > kLargestBuffers) {
-    return fmt::format("{}: it sets buffers to values of {:.3g}", kIsHuge, size.buffers);
-  }
   return OverAllowance(update, weights);
 }
 

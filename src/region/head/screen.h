@@ -14,7 +14,6 @@ inline constexpr const char* kFollowsRefused =
 struct UpdateSize {
   bool finite = true;
   double parameters = 0;
-  double buffers = 0;  // But this is the length of all its writes.
 };
 
 UpdateSize SizeOf(const SiteUpdate& update);

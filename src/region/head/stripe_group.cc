@@ -180,8 +180,8 @@ Result<StripeGroup::Answer> StripeGroup::OnUploaded(StripeId stripe,
   if (found == updates_.end()) return Answer{};  // It was dropped.
   Update& update = found->second;
   if (!update.uploading[stripe]) return NotDue(stripe);
-  update.squares += {uploaded.finite(), uploaded.parameter_squares(), uploaded.buffer_squares(),
-                     uploaded.patches(), uploaded.block_squares()};
+  update.squares += {uploaded.finite(), uploaded.parameter_squares(), uploaded.patches(),
+                     uploaded.block_squares()};
   if (update.uploading.reset(stripe).any()) return Answer{};
   Answer answer{.uploaded = update.first_rank, .squares = std::move(update.squares)};
   updates_.erase(found);

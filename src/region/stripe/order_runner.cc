@@ -323,7 +323,6 @@ void OrderRunner::ReportUploaded(UpdateId update, Squares squares) {
   uploaded.set_finite(squares.finite);
   uploaded.set_parameter_squares(squares.parameters);
   uploaded.set_block_squares(squares.block);
-  uploaded.set_buffer_squares(squares.buffers);
   *uploaded.mutable_patches() = std::move(squares.patches);
   report_(report);
 }

@@ -53,8 +53,6 @@ Status Upload::Add(const proto::Chunk& chunk, Bytes body) {
       part_.squares.parameters += *squares;
       part_.squares.block = std::max(part_.squares.block, *squares);
       TakePatches({run.range, run.gaps}, run.bytes.Of(body));
-    } else {
-      part_.squares.buffers += *squares;
     }
   }
   staged.body = std::move(body);
