@@ -137,6 +137,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [buffers-are-snapshots](buffers-are-snapshots.md) | Giving up buffers that many sites write, for a snapshot in each version |
 | [what-is-work](what-is-work.md) | Telling training from loads, edits and constants |
 | [contracts](contracts.md) | Rules and explicit calls in place of guesses about a loop |
+| [statements](statements.md) | Refusing a loop that doesn't say what only it can know |
 | [decay-is-declared](decay-is-declared.md) | Learning what a step's weight decay took |
 | [training-code-retried](training-code-retried.md) | Those checks, tried with new training loops |
 | [library-contracts-client](library-contracts-client.md) | The wrapper and the export, read against PyTorch and safetensors |
@@ -146,7 +147,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [device](device.md) | Coding and merging on a GPU, and checks that don't wait for it |
 | [split-models](split-models.md) | Tensor, pipeline and expert parallelism, master weights, and a restarted site's data |
 | [saved-names](saved-names.md) | Giving a run the tensors that a model saves, fused and tied ones too |
-| [loaded-schedules](loaded-schedules.md) | The rate after any load of a checkpoint, and why leads stay |
+| [loaded-schedules](loaded-schedules.md) | The rate after any load of a checkpoint |
 | [flat-masters](flat-masters.md) | Masters that are ranges: Megatron, DeepSpeed and FSDP1 |
 | [wheel](wheel.md) | A wheel that needs only glibc |
 

@@ -29,3 +29,5 @@ But the manual of 0.3.0 promises leads, and a Trainer that began alone depends o
 - The schedulers of DeepSpeed and Megatron can't save a note. After a restart, their lead looks like steps that a crash or a rewind took away. So a new lead raises, and names `start`.
 - Any other new lead gets a warning, since a site without that checkpoint follows the run's own count. The run would have to store the start to mend that.
   `test_a_site_without_the_checkpoint_gets_the_first_sites_lead` is expected to fail.
+
+Release 0.5.0 [deleted leads](statements.md#pytorch) after all.

@@ -34,7 +34,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A `break` lost a batch if the next step was on another set](break-before-another-set.md)
 - [Broken sites slow the stand-in (open for corrupt gradients)](broken-sites-slow-the-main-job.md)
 - [A backup to a bucket left the region in bursts (partly open)](bucket-backup-bursts.md)
-- [A buffer that went back to its first infinity was exported with an old value (open for other huge values)](buffer-back-at-infinity.md)
+- [A buffer that went back to its first infinity was exported with an old value](buffer-back-at-infinity.md)
 - [Buffers left the values that sites gave them](buffers-add-up.md)
 - [One burst of loss made a sound path count as lossy](burst-of-loss-condemns-a-path.md)
 - [`make sanitize` failed a test that is slow under ASan](burst-test-is-slow-under-asan.md)
@@ -46,7 +46,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A site at half of its cap lost the tokens of an outage](cap-eats-an-outage.md)
 - [A cap let too much through, and could outlast `uncap`](caps-are-inexact.md)
 - [A cast after `join` cancelled the others' work](cast-after-join.md)
-- [`catch_up` can take back the loop's own cut of the rate (open)](catch-up-undoes-a-cut.md)
+- [`catch_up` can take back the loop's own cut of the rate](catch-up-undoes-a-cut.md)
 - [A hub that had caught up with an idle run went on giving sites the sketch](caught-up-hub-keeps-its-sketch.md)
 - [A change that all regions made was taken for a bad region](change-by-all-is-limited.md)
 - [A change of voters made a whole disk count as empty](change-names-a-former-spare.md)
@@ -75,7 +75,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Copies for a spare flooded a thin LAN, and the spare took healthy stripes](copies-flood-a-thin-lan.md)
 - [A copy deleted the kept version that its holder was about to borrow](copy-drops-a-lacked-pin.md)
 - [`verify --export` couldn't read a copy of any stripe but 0](copy-gives-no-export.md)
-- [A float count that began at zero was refused as a mask (open)](count-is-taken-for-a-mask.md)
+- [A float count that began at zero was refused as a mask](count-is-taken-for-a-mask.md)
 - [A large buffer made a sketch's coarsest pass count as the version](counter-spoils-sketch.md)
 - [In C++, `Leave` sent a load that followed a step at a rate of zero](cpp-leave-sends-a-load.md)
 - [A C++ site's last steps were lost if one rank was late to `Leave`](cpp-rank-ends-late.md)
@@ -149,7 +149,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [Replicas that were 2 s apart elected nobody](far-replicas-elect-nobody.md)
 - [Long work was added to another model than its own (the rule's nature)](far-work-is-added-elsewhere.md)
 - [In long versions a faster region has less say than its tokens (the rule's nature)](fast-region-has-less-say.md)
-- [A fast site ended its schedule before the run did (partly open)](fast-site-ends-early.md)
+- [A fast site ended its schedule before the run did](fast-site-ends-early.md)
 - [A fast torchtitan site couldn't start again](fast-titan-site-cannot-restart.md)
 - [A fast Trainer read its stream again while rows were unread](fast-trainer-rereads-stream.md)
 - [A fenced head could keep its counter](fenced-head-keeps-its-counter.md)
@@ -169,7 +169,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A hub that was frozen or cut off confirmed work that no version could take](frozen-hub-confirms-stale-work.md)
 - [A pipeline with a wholly frozen stage couldn't join](frozen-stage-cannot-join.md)
 - [FSDP1 could not train with frozen weights, or without sharding](fsdp1-frozen-or-unsharded.md)
-- [FTRL undid every merge, and wasn't refused (open)](ftrl-undoes-merges.md)
+- [FTRL undid every merge, and wasn't refused](ftrl-undoes-merges.md)
 - [A hub whose own payloads filled its disk never freed any](full-disk-never-prunes.md)
 - [A site on a nearly full link never caught up](full-link-never-catches-up.md)
 - [A spare with no room kept a stripe from the worker that had returned](full-spare-keeps-the-stripe.md)
@@ -178,7 +178,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [With `per_step`, a `give_back` right after a dropped step was ignored](give-back-after-a-dropped-step.md)
 - [`give_back` in a loop that accumulates made repeats with no record](give-back-hides-repeats.md)
 - [A decay with another formula ruined the model, and nothing was refused](guessed-decay-ruins-the-run.md)
-- [Guessing loads at NumPy and C++ sites lost honest work (open)](guessed-loads.md)
+- [Guessing loads at NumPy and C++ sites lost honest work](guessed-loads.md)
 - [A head that had handed over waited a minute and exited with 1](handed-over-head-waits-a-minute.md)
 - [A machine that was stopped for service ended before its spare had the pins](handover-ends-before-pins.md)
 - [Spares take over when the operator stops many machines (partly open)](handovers-at-a-planned-stop.md)
@@ -211,7 +211,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A large edit outside `editing` stops a sound job (a true limit)](large-clip-stops-a-job.md)
 - [A hub on a thin link fetched a large entry again and again (partly open)](large-entry-is-fetched-many-times.md)
 - [A large ledger entry was sent again and again on a thin link](large-entry-is-sent-again.md)
-- [A finite float64 buffer above 3.4e38 kept a site out, as "not finite" (partly open)](large-float64-buffer-is-called-nan.md)
+- [A finite float64 buffer above 3.4e38 kept a site out, as "not finite"](large-float64-buffer-is-called-nan.md)
 - [A sound model with large weights had every delta refused](large-weights-are-refused.md)
 - [An optimizer that scales its own rate gets less weight decay than alone](lars-gets-less-decay.md)
 - [A pass whose last step had no tokens ended in an error](last-batch-without-tokens.md)
@@ -339,7 +339,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [An open file held up the search for a bad sample in another set](open-file-holds-up-a-search.md)
 - [A step that an optimizer sat out took a later batch, or kept a pass from ending](open-step-takes-later-batches.md)
 - [An optimizer that sat out was counted as a step of its own](optimizer-sitting-out.md)
-- [With one optimizer for each task, several iterations count as one step (open)](optimizers-in-turn-count-as-one.md)
+- [With one optimizer for each task, several iterations count as one step](optimizers-in-turn-count-as-one.md)
 - [Sites that rounded differently each trained the whole set](other-cpu-trains-the-set-again.md)
 - [A sound region with another language was quarantined as noise](other-data-is-taken-for-noise.md)
 - [A hub of another history gave a new site its weights before it stopped](other-history-is-served-at-start.md)
@@ -403,7 +403,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`/readyz` can be 200 for a moment after a cut, while the hub is far behind](ready-just-after-a-cut.md)
 - [`/readyz` was 200 for a hub that was far behind](ready-while-behind.md)
 - [Open: a rebooted replica in a bare majority needs an operator](rebooted-replica-needs-an-operator.md)
-- [A NumPy loop that rebinds an array trains for nothing (open)](rebound-array-is-not-sent.md)
+- [A NumPy loop that rebinds an array trains for nothing](rebound-array-is-not-sent.md)
 - [One log line that couldn't be written ended the receipts](receipts-stop-after-failed-log.md)
 - [A recent restore couldn't be pinned once its source was released](recent-restore-cannot-be-pinned.md)
 - [A Python site's record dated a step before the merge that it began from](recorded-step-begins-too-early.md)
@@ -670,7 +670,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A stream that was left to the Trainer made an empty set, and waited for a majority](unleased-stream-opens-a-set.md)
 - [With full disks, nothing said why `unpin` freed no room](unpin-frees-no-room.md)
 - [One bad sector in the newest backup stopped all later backups](unreadable-backup-stops-later-ones.md)
-- [Decay that a site doesn't report is amplified (open)](unreported-decay-is-amplified.md)
+- [Decay that a site doesn't report is amplified](unreported-decay-is-amplified.md)
 - [A loop's silent skip counts as trained, and sets that differ in a few rows pass as one (open)](unseen-skips-and-unread-rows.md)
 - [The Trainer's callback shuffled the files of a stream that never shuffles](unshuffled-stream-is-shuffled.md)
 - [A tensor that was untied after `join` was trained but never sent](untied-tensor-is-never-sent.md)
@@ -698,7 +698,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [`vouch` took a copy that the hub's own machines knew to be old](vouch-takes-a-known-old-copy.md)
 - [A head that was vouched for could vote beside its spare](vouched-head-forks-history.md)
 - [After a wait for samples, `leave` confirmed an edit that it hadn't sent](wait-for-samples-loses-last-edit.md)
-- [A site that had waited for samples trained on from old weights (open for NumPy)](wait-is-half-a-step.md)
+- [A site that had waited for samples trained on from old weights](wait-is-half-a-step.md)
 - [A head that waited for its turn lost its majority, and its work](waiting-head-loses-its-work.md)
 - [Each wait for samples skipped a step of the schedule](waits-skip-schedule-steps.md)
 - [After a warm restart of the learning rate, every update was refused](warm-restart-is-refused.md)

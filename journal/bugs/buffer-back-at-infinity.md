@@ -1,4 +1,4 @@
-# A buffer that went back to its first infinity was exported with an old value (open for other huge values)
+# A buffer that went back to its first infinity was exported with an old value
 
 **Found by** an independent test of the clients. A mask was -inf, then 0, and -inf again for the last 50 steps. The export had 0.
 
@@ -12,3 +12,5 @@ Two tests of `Weights` pinned the old snapshot, and failed. One now expects the 
 **Cost.** If only sites whose observer has seen nothing are in a version, the version has their infinity. Finite first values always behaved so.
 
 **What is left.** Other values above 1e9 are still left out, and that case of the first test is expected to fail. They span 98 of fp32's 254 exponents, so they can't all have stand-ins. The hubs' limit would have to spare buffers, which we haven't tried.
+
+**Ended in 0.5.0.** [The limit moved to the site](../statements.md#huge-values-in-buffers), and that case passes.

@@ -1,4 +1,4 @@
-# `catch_up` can take back the loop's own cut of the rate (open)
+# `catch_up` can take back the loop's own cut of the rate
 
 **Found by** two independent tests of the clients. A loop gave its warm-up to `catch_up`, and also had a `ReduceLROnPlateau`. At 2.7 times the others' speed, 5 to 11 of 24 cuts were gone at the next step.
 Past `end=`, every step is a repeat, so a lone site lost its cuts too.
@@ -24,3 +24,5 @@ That case of `test_a_repeated_step_keeps_a_second_cut_and_one_beside_any_schedul
 **Closed in 0.3.0 as [a contract](../contracts.md).** With `catch_up`, the rate depends only on the run's step. The tests that were expected to fail are deleted.
 
 **Open again,** since a rule in the manual is no fix. Giving every scheduler the trial would mend it, but would step a scheduler whose state may not be put back. Expected to fail: `test_a_repeated_step_keeps_a_cut_that_comes_before_any_schedulers_step`.
+
+**Ended in 0.5.0.** [Every scheduler gets the trial](../statements.md#pytorch), and one whose state can't be put back is refused.

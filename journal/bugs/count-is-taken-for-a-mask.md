@@ -1,4 +1,4 @@
-# A float count that began at zero was refused as a mask (open)
+# A float count that began at zero was refused as a mask
 
 **Found by** an independent test of the clients. `counts[labels] += 1` raised in the first step.
 
@@ -19,3 +19,5 @@ stop a rare count, or a mask that all sites grow alike, in the middle of a run a
 **Closed in 0.3.0 as [a contract](../contracts.md).** Masks that sites fill differently are `local`. The guard is deleted, with its tests. The tests that were expected to fail are deleted.
 
 **Open again,** since a rule in the manual is no fix. [A sound loop looks the same](../contracts.md#what-cant-be-known). Expected to fail: `test_an_export_has_the_mask_that_each_site_trained_with`.
+
+**Ended in 0.5.0** by [a statement](../statements.md): a buffer that changes must be named. `test_a_site_that_fills_a_mask_is_stopped_before_the_run_gets_it`.

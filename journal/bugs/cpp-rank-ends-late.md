@@ -20,3 +20,5 @@ It doesn't between a `Plan` that asks for a seal and its `Step`, where the peer 
 
 **What failed.** Trusting a rank whose tensors had changed under an earlier empty plan made that test pass. But a mirror that was refreshed a step ago gives the library the same calls and bytes. Its stale part was then handed in, 1 where 2 was right,
 and both `Leave`s succeeded: `Ranks.OneWhoseMirrorWasRefreshedAStepAgoHandsInNothingUntilItLeaves`. No rule passes both, unless loops must declare their mirrors.
+
+**Ended in 0.5.0** by [a statement](../statements.md): a loop says whether it has a mirror. `Ranks.ABusyOneHandsInItsPartThoughItsLastStepChangedNothing`. A declared mirror's late rank is a true limit.

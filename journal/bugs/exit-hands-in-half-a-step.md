@@ -15,3 +15,5 @@ change since its last `step` for half a step. An independent test then lost all 
 **Tests.** `test_an_exit_inside_a_step_hands_in_no_half_of_it` and `test_a_main_program_that_exits_hands_in_only_whole_steps`.
 
 **Cost.** One more copy of the arrays, and a pass over them at each step. An edit after the last `step` is never sent, where it was if unsent steps came before it.
+
+**Since 0.5.0** [no frame is read](../statements.md#without-stack-frames). Every exit hands in the finished steps.

@@ -1,4 +1,4 @@
-# A fast site ended its schedule before the run did (partly open)
+# A fast site ended its schedule before the run did
 
 **Found by** an independent test of the PyTorch wrapper, in one of three runs.
 
@@ -18,3 +18,5 @@
 **Tests.** `test_a_fast_site_does_not_end_before_the_run`. `test_a_site_that_is_hardly_faster_does_not_end_before_the_run` is expected to fail.
 
 **Cost.** A site that has been fast once may end a step or two late.
+
+**What is left is [a true limit](../statements.md#true-limits),** which the manual states.

@@ -1,4 +1,4 @@
-# FTRL undid every merge, and wasn't refused (open)
+# FTRL undid every merge, and wasn't refused
 
 **Found by** an independent test of about 115 optimizers. With pytorch_optimizer's FTRL, a tenth of a change to the weights survived the next step.
 
@@ -18,3 +18,5 @@ as `test_such_an_optimizer_is_stopped_or_keeps_merges_under_any_name` shows. Tha
 **Closed in 0.3.0 as [a contract](../contracts.md).** An optimizer steps from the weights that it finds. The tests that were expected to fail are deleted.
 
 **Open again,** since a rule in the manual is no fix. [A sound loop looks the same](../contracts.md#what-cant-be-known). Expected to fail: `test_an_optimizer_that_computes_the_weights_is_stopped_or_keeps_merges`.
+
+**Ended in 0.5.0** by [a statement](../statements.md): an unknown optimizer must be in `decay`. `test_an_optimizer_that_computes_the_weights_is_stopped_before_its_first_step`.

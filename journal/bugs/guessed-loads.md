@@ -1,4 +1,4 @@
-# Guessing loads at NumPy and C++ sites lost honest work (open)
+# Guessing loads at NumPy and C++ sites lost honest work
 
 **Found by** an independent test of the clients, before the feature was released.
 
@@ -43,3 +43,5 @@ a loop whose step jumps, so only requiring the call could end that. That would s
 **Closed in 0.3.0 as [a contract](../contracts.md).** The manual requires the call, or a load before joining. The tests that were expected to fail are deleted.
 
 **Open again,** since a rule in the manual is no fix. [A sound loop looks the same](../contracts.md#what-cant-be-known). Expected to fail: `test_a_load_never_moves_the_run_though_the_loop_begins_no_step`.
+
+**Ended in 0.5.0** by [a statement](../statements.md): every step must be begun. `test_array_steps.py` and `Statements.AreAskedForAtTheFirstStepThatNeedsThem`.

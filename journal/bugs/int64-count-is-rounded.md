@@ -17,3 +17,5 @@ the run's type, as it takes the run's order of tensors. The ledger has the new t
 go on in that run, since `local` changes the layout too. `Weights.KnownBugSoIsTheNarrowCountOfARunFromAnEarlierRelease` shows it.
 
 **Cost.** A `Reader` gets three floats for each such value. A site dials twice to join an earlier run that has one.
+
+**Refused since 0.5.0,** after all. A site stops before such a run would round a count, and the error names the export as the way on. `Joining.ASiteStopsBeforeSuchARunRoundsItsCount`.

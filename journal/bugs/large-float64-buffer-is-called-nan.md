@@ -1,4 +1,4 @@
-# A finite float64 buffer above 3.4e38 kept a site out, as "not finite" (partly open)
+# A finite float64 buffer above 3.4e38 kept a site out, as "not finite"
 
 **Found by** an independent test of the clients.
 
@@ -11,3 +11,5 @@
 **Seen on the way.** A reader got a stand-in's value in each of a double's three floats. So the largest fp32 in a float64 buffer was read and exported as three times that. It is now in the first float only.
 
 **Tests.** `test_wide_buffers.py`, whose case of 1e300 is expected to fail.
+
+**Ended in 0.5.0.** [Such a value travels as its bits](../statements.md#huge-values-in-buffers), and that case passes.

@@ -1,4 +1,4 @@
-# With one optimizer for each task, several iterations count as one step (open)
+# With one optimizer for each task, several iterations count as one step
 
 **Found by** an independent test of the clients. Each iteration stepped one task's optimizer, and 200 iterations were booked as 120 steps. All of the work reached the run.
 
@@ -17,3 +17,5 @@ An independent test of that fix got 461 steps for 400 iterations, where the rele
 **Closed in 0.3.0 as [a contract](../contracts.md).** A step is one pass through the optimizers. The tests that were expected to fail are deleted.
 
 **Open again,** since a rule in the manual is no fix. [A sound loop looks the same](../contracts.md#what-cant-be-known). Expected to fail: `test_iterations_that_each_step_one_tasks_optimizer_are_all_counted`.
+
+**Ended in 0.5.0** by [a statement](../statements.md): such a loop needs `site.training`. `test_iterations_with_a_pass_for_each_optimizer_are_counted_by_their_blocks`.

@@ -14,3 +14,5 @@ Within a task the signal kills at once, as before: Python would run a handler on
 **Test.** `test_a_pools_idle_workers_hand_in_their_whole_steps_when_it_ends`, which also ends a task that hangs.
 
 **Cost.** The pool's end waits for the receipts, for up to a minute a site if the hub is down. The wrapper names private attributes of the pool's queues.
+
+**Replaced in 0.5.0** by [a statement](../statements.md): a site in a pool needs a `with` block. `test_a_pools_worker_must_leave_before_the_pool_kills_it`.

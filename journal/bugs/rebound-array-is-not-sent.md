@@ -1,4 +1,4 @@
-# A NumPy loop that rebinds an array trains for nothing (open)
+# A NumPy loop that rebinds an array trains for nothing
 
 **Found by** the project's own trials of training code.
 
@@ -26,3 +26,5 @@ The first form missed the variable: a cycle of frames in `Ending` kept the calle
 An independent test found that an array from `safetensors.numpy.load_file` is a view, so the guard misses it, and `leave` confirmed 100 steps that the export lacked.
 **That is fixed.** The site now counts the references to each base too, down to the owner of the memory. Only memory that others may share still passes, such as a mapped file's or a torch tensor's.
 The tests are `test_a_loop_that_rebinds_a_loaded_array_is_stopped` and `test_a_loop_may_keep_only_what_its_arrays_are_views_of`.
+
+**Ended in 0.5.0** by [a statement](../statements.md): `step` takes the arrays. `test_a_loop_that_rebinds_an_array_is_stopped_though_it_keeps_the_old_one`.

@@ -21,3 +21,5 @@ Asking for exact equality again freed blocks with a zero layer, but not those wi
 Equal gradients would show the tie, but a stack may keep none that we could read between steps.
 
 **Tests.** `test_ranges_of_padded_tied_and_fused_tensors_give_the_whole_model` and `undeclared.py`.
+
+**Ended in 0.5.0** by [a statement](../statements.md): any equal matrices of two stages need a place. `test_an_undeclared_split_or_tie_is_refused`.

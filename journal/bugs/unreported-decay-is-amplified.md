@@ -1,4 +1,4 @@
-# Decay that a site doesn't report is amplified (open)
+# Decay that a site doesn't report is amplified
 
 **Found by** the project's own study of the update rule. A NumPy or C++ site that applies decoupled weight decay and doesn't report it has it whitened and multiplied by the gain, like any work.
 
@@ -19,3 +19,5 @@ Requiring it to would stop every NumPy and C++ program that has no decay, so the
 **Closed in 0.3.0 as [a contract](../contracts.md).** Decay is what the site reports. The tests that were expected to fail are deleted.
 
 **Open again,** since a rule in the manual is no fix. [A sound loop looks the same](../contracts.md#what-cant-be-known). Expected to fail: `test_unreported_decay_acts_once`.
+
+**Ended in 0.5.0** by [a statement](../statements.md): a step must give its decay. `test_a_step_that_leaves_out_a_statement_is_refused_and_not_sent`.

@@ -1,4 +1,4 @@
-# A site that had waited for samples trained on from old weights (open for NumPy)
+# A site that had waited for samples trained on from old weights
 
 **Found by** an independent test that recorded a run, and one of the clients.
 
@@ -20,3 +20,5 @@ Hiding the merge until the next step would pass a stale step for fresh. A PyTorc
 **Tests.** `test_waits.py`, `test_torch_waits.py` and `test_all_ranks_have_the_runs_model_after_a_wait_for_samples`.
 
 **Cost.** One merge for each such wait.
+
+**Ended for NumPy in 0.5.0** by [a statement](../statements.md): with `merge_early=True`, `before_update` merges after a wait.

@@ -21,10 +21,10 @@ class Reading(NamedTuple):
         return self.run + self.own - self.judged
 
 
-class Lead(NamedTuple):
-    """How far a schedule is ahead of the run, since it was trained on before it came there."""
+class Note(NamedTuple):
+    """What a checkpoint keeps of a schedule that has followed the run."""
 
-    ahead: float
+    lead: float  # Zero. Until 0.4.0, a schedule could stay so far ahead of the run.
     run: float  # Where the run stood when this was noted.
     length: int  # Of the schedule's steps.
     start: int
@@ -44,8 +44,7 @@ class Clock:
     that has proved faster than the run gets no room ahead, since it would use it up and end early.
     """
 
-    def __init__(self, now: Reading, lead: float) -> None:
-        self.lead = lead
+    def __init__(self, now: Reading) -> None:
         self._undone = 0.0  # The site's work up to the last rewind. No version will add any of it.
         self._is_fast = False
         self._set(now)
@@ -68,7 +67,7 @@ class Clock:
         self._is_fast |= counted > most + 0.5
         self._position = max(self._position, least, min(counted, most))
         self._own = now.own
-        return self.lead + self._position
+        return self._position
 
     def _bounds(self, now: Reading) -> tuple[float, float]:
         first, last = self._versions[0], self._versions[-1]

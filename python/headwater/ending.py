@@ -1,19 +1,14 @@
 """Tells a site that its process ends, and whether the loop has failed."""
 
 import atexit
-import dis
 import multiprocessing.util
 import os
 import sys
 import threading
-import traceback
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from multiprocessing.process import BaseProcess
-from types import FrameType
 
 from headwater import _native
-from headwater.pools import PoolWorker
 
 
 class Ending:
@@ -21,18 +16,11 @@ class Ending:
 
     def __init__(self, on_end: Callable[[bool], None]) -> None:
         self._on_end: Callable[[bool], None] | None = on_end
-        frames = _main_frames()
-        self._outermost = frames[-1] if frames else None
-        # The one that runs a `multiprocessing` worker, and learns its exit code.
-        runs_worker = BaseProcess._bootstrap.__code__  # type: ignore[attr-defined]
-        self._worker = next((frame for frame in frames if frame.f_code is runs_worker), None)
+        self._is_worker = multiprocessing.parent_process() is not None
+        self._inherited_error = sys.exc_info()[1]  # A worker may be forked while one is handled.
         self.note_step()
         atexit.register(self._end)
-        self._pool_worker = PoolWorker.among(frames)
-        frames.clear()  # This frame is among them, and the cycle would keep all their variables.
-        if self._pool_worker:
-            self._pool_worker.ends.append(self._end_between_tasks)
-        if self._worker:  # A forked one runs no atexit.
+        if self._is_worker:  # A forked one runs no atexit.
             multiprocessing.util.Finalize(None, self._end, exitpriority=0)
             if multiprocessing.util.is_exiting() and _is_awaited(self._thread):
                 self._end()  # The worker's own function has returned before this thread joined.
@@ -49,22 +37,11 @@ class Ending:
     def fail(self) -> None:
         """At the end: makes the exit code 1 in place of 0, once all other cleaning up is done."""
         _native.fail_at_exit()
-        if self._worker:  # A forked one ends with this call, which runs no handlers.
+        if self._is_worker:  # A forked one ends with this call, which runs no handlers.
             end = os._exit
             os._exit = lambda code: end(code or 1)  # type: ignore[assignment]
 
-    @property
-    def is_abrupt(self) -> bool:
-        """At the end: whether `sys.exit` cut the program short. Python doesn't tell the code."""
-        if self._pool_worker:  # It goes on after a task that has failed.
-            return True
-        if self._worker or not (frame := self._outermost):
-            return False
-        return not dis.opname[frame.f_code.co_code[frame.f_lasti]].startswith("RETURN")
-
     def _end(self) -> None:
-        if self._pool_worker:
-            self._pool_worker.end_if_between_tasks()
         has_failed, loop = self._has_failed(), self._thread
         # A worker runs its finalizers first. Only then does it stop its executors' threads, and
         # wait for all that are no daemons.
@@ -72,10 +49,6 @@ class Ending:
             threading.Thread(target=self._end_after, args=(loop, has_failed), daemon=False).start()
         else:
             self._end_now(has_failed)
-
-    def _end_between_tasks(self) -> None:
-        if not _is_awaited(self._thread):  # Otherwise the loop goes on beside the tasks.
-            self._end_now(has_failed=False)
 
     def _end_after(self, loop: threading.Thread, has_failed: bool) -> None:
         loop.join()
@@ -87,12 +60,18 @@ class Ending:
             on_end(has_failed)
 
     def _has_failed(self) -> bool:
-        if not self._worker:
+        if not self._is_worker:
             return getattr(sys, "last_value", None) is not self._earlier_error
-        # multiprocessing catches a worker's exception, before its finalizers or after them.
+        # Newer Pythons have caught a worker's exception by now. Its finished steps then go in.
         if isinstance(leaving := sys.exc_info()[1], SystemExit):
             return leaving.code not in (None, 0)
-        return bool(self._worker.f_locals.get("exitcode") != 0)
+        return leaving not in (None, self._inherited_error)
+
+
+def is_in_pool() -> bool:
+    """A `multiprocessing.Pool` kills its workers, also when all their tasks went well."""
+    pool = sys.modules.get("multiprocessing.pool")
+    return bool(pool and getattr(multiprocessing.current_process(), "_target", None) is pool.worker)
 
 
 @contextmanager
@@ -116,11 +95,6 @@ def cancelled_at_exit(cancel: Callable[[], None]) -> Iterator[None]:
         is_over.set()
         if was_cancelled:
             raise SystemExit  # It ends the thread without a word.
-
-
-def _main_frames() -> list[FrameType]:
-    innermost = [sys._current_frames().get(threading.main_thread().ident or 0)]  # Maybe this one.
-    return [frame for frame, _ in traceback.walk_stack(innermost.pop())] if innermost[0] else []
 
 
 def _is_awaited(thread: threading.Thread) -> bool:

@@ -114,6 +114,7 @@ class HeadwaterCallback(TrainerCallback):
             built.put_back(scheduler)
         options = {"state": saved.get("site"), **self._options}
         site = self.site = join(given["model"], given["optimizer"], self._hub, **options)
+        site._will_be_left = True
         self._cleanup.callback(site.close)
 
         # A member that starts again with no checkpoint must not repeat its random numbers.

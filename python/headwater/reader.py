@@ -7,7 +7,7 @@ import operator
 import time
 from collections.abc import Callable, Collection, Generator, Iterator, Mapping
 from contextlib import closing
-from typing import TYPE_CHECKING, Any, NamedTuple, SupportsFloat, TypeVar
+from typing import TYPE_CHECKING, Any, SupportsFloat, TypeVar
 
 import numpy as np
 import numpy.typing as npt
@@ -15,7 +15,7 @@ import numpy.typing as npt
 from headwater import _native
 from headwater.errors import HeadwaterError, UnavailableError
 from headwater.events import say
-from headwater.records import progress_of
+from headwater.records import Shard, TensorSpec, progress_of
 from headwater.settings import FilePath, find_settings
 
 if TYPE_CHECKING:
@@ -27,23 +27,6 @@ NUMPY_TYPES = {"F32": "f4", "F64": "f8", "I64": "i8", "I32": "i4", "I16": "i2", 
 NUMPY_TYPES |= {"U8": "u1", "BOOL": "?", "F8_E4M3": "u1", "F8_E5M2": "u1"}
 
 Answer = TypeVar("Answer")
-
-
-class TensorSpec(NamedTuple):
-    name: str
-    shape: tuple[int, ...]
-    dtype: np.dtype[Any]  # Of its values. Hubs hold bf16 and fp16 as float32.
-    is_buffer: bool
-    aliases: tuple[str, ...]  # The other names of a tied tensor.
-    fingerprint: list[float]  # Not empty for a frozen tensor, of which hubs have no values.
-
-
-class Shard(NamedTuple):
-    """Some of one tensor's values. They belong at `tensor.reshape(-1)[first:]`."""
-
-    name: str
-    first: int
-    values: npt.NDArray[Any]
 
 
 class HeldVersion:
@@ -94,7 +77,7 @@ class HeldVersion:
         """
         from headwater.pytorch.model.loading import load_version
 
-        load_version(self, model, local)
+        load_version(self.tensors, self.shards, model, local)
 
     def report(self, figures: Mapping[str, SupportsFloat], within_s: float = math.inf) -> None:
         """Waits until the ledger has the figures. The one named "loss" judges the version."""

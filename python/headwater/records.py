@@ -3,7 +3,10 @@
 import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+import numpy as np
+import numpy.typing as npt
 
 # For each dimension a slice, or a list of slices.
 Index = slice | tuple[slice | list[slice], ...]
@@ -100,3 +103,20 @@ class Plan(NamedTuple):
     @property
     def touches(self) -> bool:
         return self.writes or self.seal
+
+
+class TensorSpec(NamedTuple):
+    name: str
+    shape: tuple[int, ...]
+    dtype: np.dtype[Any]  # Of its values. Hubs hold bf16 and fp16 as float32.
+    is_buffer: bool
+    aliases: tuple[str, ...]  # The other names of a tied tensor.
+    fingerprint: list[float]  # Not empty for a frozen tensor, of which hubs have no values.
+
+
+class Shard(NamedTuple):
+    """Some of one tensor's values. They belong at `tensor.reshape(-1)[first:]`."""
+
+    name: str
+    first: int
+    values: npt.NDArray[Any]

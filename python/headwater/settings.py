@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import SupportsFloat
 
 from headwater import _native
-from headwater.clock import Lead
+from headwater.clock import Note
 from headwater.errors import HeadwaterError
 
 USUAL_CREDENTIALS = "~/.config/headwater/site.pem"
@@ -28,7 +28,7 @@ class Settings:
     name: str
     region: str
     newest_seen: Seen | None
-    leads: tuple[Lead, ...] = ()
+    notes: tuple[Note, ...] = ()
 
 
 def positive(name: str, figure: SupportsFloat | None) -> float:
@@ -60,12 +60,12 @@ def find_settings(
         )
     region, own_name = _native.holder_of(str(file))
     name = name or os.environ.get("HEADWATER_SITE") or own_name
-    seen, leads = (None, ()) if state is None else read_state(state)
-    return Settings(hub, str(file), name, region, seen, leads)
+    seen, notes = (None, ()) if state is None else read_state(state)
+    return Settings(hub, str(file), name, region, seen, notes)
 
 
-def read_state(state: Mapping[str, object]) -> tuple[Seen, tuple[Lead, ...]]:
-    """The newest version seen, and the leads of the site's schedules."""
+def read_state(state: Mapping[str, object]) -> tuple[Seen, tuple[Note, ...]]:
+    """The newest version seen, and the notes of the site's schedules."""
     match state:
         case {"seen": str(seen)}:
             pass
@@ -76,7 +76,7 @@ def read_state(state: Mapping[str, object]) -> tuple[Seen, tuple[Lead, ...]]:
     word = "([0-9a-f]{16})"
     if found := re.fullmatch(f"([0-9]{{1,19}}) {word}{word}(?:-{word})?( .+)?", seen):
         with suppress(ValueError, TypeError):
-            leads = tuple(Lead(*each) for each in json.loads(found[5] or "[]"))
+            notes = tuple(Note(*each) for each in json.loads(found[5] or "[]"))
             lineage = int(found[4] or "0", 16)
-            return (int(found[1]), int(found[2], 16), int(found[3], 16), lineage), leads
+            return (int(found[1]), int(found[2], 16), int(found[3], 16), lineage), notes
     raise HeadwaterError("state= must be what a site's state_dict() returned")

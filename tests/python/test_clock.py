@@ -9,7 +9,7 @@ END, VERSION_TICKS, DELAY_TICKS = 600, 12, 30
 
 def positions(own_pace, run_pace, pause=range(0), fates_early=0):
     """The clock after each of the site's steps. Paces are in steps a tick."""
-    clock, made, found = Clock(Reading(0, 0, 0), 0), [0], []
+    clock, made, found = Clock(Reading(0, 0, 0)), [0], []
     while not found or found[-1][1] < END:
         tick = len(made)
         made.append(made[-1] + own_pace * (tick not in pause))
@@ -37,13 +37,8 @@ def test_a_site_that_has_paused_does_not_leap_past_the_run():
 
 
 def test_a_site_that_is_cut_off_goes_on():
-    clock = Clock(Reading(50, 0, 0), 0)
+    clock = Clock(Reading(50, 0, 0))
     assert clock.read(Reading(50, 500, 0)) == 550
-
-
-def test_a_checkpoint_from_before_the_run_keeps_its_lead():
-    clock = Clock(Reading(0, 0, 0), 5000)
-    assert clock.read(Reading(20, 30, 20)) == 5030
 
 
 @pytest.mark.parametrize(("exact", "whole"), [(804.4, 804), (804.5, 805), (805.5, 806)])

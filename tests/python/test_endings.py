@@ -79,41 +79,29 @@ def test_a_worker_hands_in_its_last_work_only_if_it_ends_well(plain_run, tmp_pat
 
 
 IN_A_POOL = """
-import ctypes, signal
-
-def hang():
+def in_a_block():
     train()
-    began.set()
-    mutex = ctypes.create_string_buffer(64)
-    for _ in range(2):  # No signal's handler ends this wait.
-        ctypes.CDLL(None).pthread_mutex_lock(mutex)
+    with site:
+        step()
 
-def signalled_while_leaving():
+def without_a_block():
     train()
-    site._before_leaving = lambda: (began.set(), signal.raise_signal(signal.SIGTERM))
-
-def keep(event):
-    global began
-    began = event
+    step()
 
 if __name__ == "__main__":
-    context = multiprocessing.get_context(sys.argv[1])
-    keep(context.Event())
-    tasks = 1 if sys.argv[2] == "signalled_while_leaving" else None
-    with context.Pool(1, keep, [began], tasks) as pool:
-        task = pool.apply_async(globals()[sys.argv[2]])
-        task.wait() if sys.argv[2] in ("train", "fail") else began.wait()
+    with multiprocessing.get_context(sys.argv[1]).Pool(1) as pool:
+        pool.apply(globals()[sys.argv[2]])
 """
 
 
 @pytest.mark.parametrize("method", ["fork", "spawn"])
-def test_a_pools_idle_workers_hand_in_their_whole_steps_when_it_ends(plain_run, tmp_path, method):
+def test_a_pools_worker_must_leave_before_the_pool_kills_it(plain_run, tmp_path, method):
     program = tmp_path / "program.py"
     program.write_text(PROGRAM + IN_A_POOL)
-    sums = {"train": 1, "fail": 2, "hang": 2, "signalled_while_leaving": 3}
-    for target, expected in sums.items():
-        output_of(plain_run.python(program, method, target))
-        assert weights_after_one_more_step(plain_run) == pytest.approx(expected, abs=0.05), target
+    _, errors = plain_run.python(program, method, "without_a_block").communicate(timeout=PATIENCE_S)
+    assert "`with site:`" in errors
+    output_of(plain_run.python(program, method, "in_a_block"))
+    assert weights_after_one_more_step(plain_run) == pytest.approx(1, abs=0.05)
 
 
 @pytest.mark.parametrize(

@@ -49,7 +49,7 @@ def test_a_sites_schedule_goes_back_with_the_run_and_forward_with_the_undo(tmp_p
 
 
 def test_steps_that_a_site_made_alone_before_a_rewind_dont_put_it_ahead():
-    clock = Clock(Reading(300, 0, 0), 0)
+    clock = Clock(Reading(300, 0, 0))
     assert clock.read(Reading(300, 400, 0)) == 700
     for step in range(100):
         known = step // 10 * 10

@@ -97,7 +97,9 @@ def ddp_and_tp():
 def interleaved_pipeline():
     mesh = mesh_of(pp=2, dp=2)
     first = mesh.get_local_rank("pp")
-    return [fully_shard(stage(index), mesh=mesh["dp"]) for index in (first + 2, first)], {}
+    stages = [fully_shard(stage(index), mesh=mesh["dp"]) for index in (first + 2, first)]
+    untied = {name: Place(name=name) for each in stages for name, _ in each.named_parameters()}
+    return stages, {"places": untied}
 
 
 def declared():

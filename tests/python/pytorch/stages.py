@@ -35,13 +35,15 @@ def main(folder):
     stage, replica = divmod(dist.get_rank(), 2)
     peers = [dist.new_group([0, 1]), dist.new_group([2, 3])][stage]
     with pytest.raises(
-        headwater.HeadwaterError, match=r"'head.weight' is a copy .* 'words.weight'"
+        headwater.HeadwaterError, match=r"is a copy .* 'head.weight': 'words.weight'"
     ):
         headwater.join([stage_of(stage == 0, 0)])
 
     fused = Place(parts={"keys": (KEYS,), "values": (VALUES,)})
     table = Place((WORDS, WIDTH), slice(PADDED), "words.weight")
-    places = {"head.weight": table} if stage else {"words.weight": table, "first.weight": fused}
+    places = {"words.weight": table, "first.weight": fused}
+    if stage:
+        places = {"head.weight": table, "second.weight": Place(name="second.weight")}
     for seed in range(2):  # The second launch has other weights, and must get the run's.
         model = stage_of(stage == 0, seed)
         cuts = {"first.weight": 131, "first.bias": 0, "second.bias": WIDTH}

@@ -9,6 +9,7 @@ from local_run import LocalRun, headwater_command, step_until
 from loops import RATE, Climber, exported, make_model
 from torch import nn
 from torch.ao import quantization
+from torch.nn.utils import prune
 
 
 def holding(**buffers):
@@ -16,6 +17,11 @@ def holding(**buffers):
     for name, buffer in buffers.items():
         model.register_buffer(name, buffer)
     return model
+
+
+def keeping(run, region="north", **buffers):
+    """A loop that says that it changes those."""
+    return Climber(run, holding(**buffers), buffers=list(buffers), region=region)
 
 
 def tables(seed):
@@ -69,7 +75,7 @@ def test_a_buffer_keeps_its_sign_whatever_its_name(run):
 
 def test_positions_stay_the_loops_own_and_counters_reach_the_export(any_run):
     def start():
-        loop = Climber(any_run, holding(position=torch.tensor(0), count=torch.tensor(0).int()))
+        loop = keeping(any_run, position=torch.tensor(0), count=torch.tensor(0).int())
         return loop, [int(loop.model.position)]
 
     def step(loop, positions):
@@ -100,7 +106,7 @@ def test_a_widened_buffer_that_outgrows_its_first_type_is_named(run):
 
 
 def test_a_float_count_may_begin_with_zeros_and_ones(run):
-    loop = Climber(run, holding(counts=torch.zeros(100)))
+    loop = keeping(run, counts=torch.zeros(100))
     pass_versions(loop)
     good = str(loop.site.version.number)
     headwater_command("pin", run.folder, good)
@@ -133,11 +139,12 @@ def test_a_local_buffer_is_left_alone(any_run):
 
 
 def test_a_boolean_mask_may_change_only_if_the_loop_says_that_it_is_a_buffer(run):
-    loop = Climber(run, holding(mask=torch.ones(4, dtype=torch.bool), flag=torch.tensor(False)))
+    model = holding(mask=torch.ones(4, dtype=torch.bool), flag=torch.tensor(False))
+    loop = Climber(run, model, buffers=["flag"])
     loop.model.flag.fill_(True)
     loop.climb(3)
     loop.model.mask[1] = False
-    with pytest.raises(headwater.HeadwaterError, match="changed the mask 'mask'"):
+    with pytest.raises(headwater.HeadwaterError, match="changed the buffer 'mask'"):
         loop.climb(1)
     assert loop.finish()["mask"].all()
     loop = Climber(run, loop.model, buffers=["mask"])
@@ -154,10 +161,10 @@ def test_a_buffer_that_is_resized_is_named(any_run):
 
 
 def test_a_site_rejoins_from_a_checkpoint_in_which_a_buffer_has_become_finite(any_run):
-    loop = Climber(any_run, holding(least=torch.tensor(torch.inf)))
+    loop = keeping(any_run, least=torch.tensor(torch.inf))
     loop.climb(10, after=lambda: loop.model.least.clamp_(max=-2))
     assert loop.finish()["least"].item() == pytest.approx(-2, rel=0.2)
-    again = Climber(any_run, holding(least=torch.tensor(-9.0)))
+    again = keeping(any_run, least=torch.tensor(-9.0))
     assert again.model.least.item() == pytest.approx(-2, rel=0.2)
 
 
@@ -190,7 +197,7 @@ def test_slow_tensors_arrive_and_idle_values_stay_between_regions(tmp_path, bits
 
 def test_a_counter_that_jumps_and_a_long_queues_position_reach_the_export(any_run):
     model = holding(position=torch.tensor(0), queue=torch.zeros(1000, 2), seen=torch.tensor(0))
-    loop = Climber(any_run, model)
+    loop = Climber(any_run, model, buffers=["position", "seen"])
     loop.climb(100, after=lambda: (model.position.add_(8), model.seen.add_(4096)))
     weights = loop.finish()
     assert weights["position"] == 99 * 8
@@ -210,7 +217,7 @@ def test_observers_that_take_their_size_in_the_first_pass_are_exported_at_that_s
 
 
 def test_a_position_that_goes_round_is_exported_as_its_only_site_left_it(run):
-    loop = Climber(run, holding(position=torch.tensor(0)))
+    loop = keeping(run, position=torch.tensor(0))
     loop.climb(11, after=lambda: loop.model.position.add_(8).remainder_(64))
     loop.climb(1)
     assert loop.finish()["position"] == loop.model.position == 24
@@ -222,7 +229,7 @@ def pass_versions(loop, after=lambda: None):
 
 
 def test_a_site_and_its_export_have_the_same_table_after_a_refused_update(run):
-    loop = Climber(run, holding(table=torch.zeros(2, dtype=torch.int64)))
+    loop = keeping(run, table=torch.zeros(2, dtype=torch.int64))
     loop.model.table[0] = 1
     loop.model["w"].grad = torch.full((256,), torch.nan)
     loop.optimizer.step()
@@ -247,7 +254,7 @@ def test_a_restore_reaches_a_table_that_the_loop_has_changed(run):
 
 
 def test_a_restore_brings_back_a_buffers_first_infinity(run):
-    loop = Climber(run, holding(least=torch.tensor(torch.inf)))
+    loop = keeping(run, least=torch.tensor(torch.inf))
     pass_versions(loop)
     good = str(loop.site.version.number)
     headwater_command("pin", run.folder, good)
@@ -265,7 +272,8 @@ def test_a_restore_brings_back_a_buffers_first_infinity(run):
 
 
 def test_a_count_may_change_its_type_while_the_first_one_holds_its_values(run):
-    loop = Climber(run, holding(count=torch.zeros(2, dtype=torch.int32)))
+    Climber(run, holding(count=torch.zeros(2, dtype=torch.int32)))  # It gives the run its type.
+    loop = keeping(run, count=torch.zeros(2, dtype=torch.int32))
     for _ in range(20):
         loop.model.count = loop.model.count + torch.tensor([1, 2])
         loop.climb(1)
@@ -276,7 +284,7 @@ def test_a_count_may_change_its_type_while_the_first_one_holds_its_values(run):
 
 
 def test_a_buffer_that_the_loop_widens_is_not_rounded_by_merges(run):
-    loop = Climber(run, holding(bias=torch.ones(4, dtype=torch.bfloat16)))
+    loop = keeping(run, bias=torch.ones(4, dtype=torch.bfloat16))
     loop.model.bias = loop.model.bias.float()
     pass_versions(loop, after=lambda: loop.model.bias.add_(2**-12))
     expected = 1 + loop.site._steps * 2**-12
@@ -285,7 +293,7 @@ def test_a_buffer_that_the_loop_widens_is_not_rounded_by_merges(run):
 
 
 def test_a_load_never_rewinds_a_count_that_the_loop_keeps(run):
-    loop = Climber(run, holding(count=torch.tensor(0)))
+    loop = keeping(run, count=torch.tensor(0))
     saved = copy.deepcopy(loop.model.state_dict())
     step_until(
         lambda: loop.site.version.number > 2 and loop.model.count > 20,
@@ -321,7 +329,7 @@ def test_a_lone_writers_values_stay_exact_however_they_jump(any_run):
         powers = torch.randint(-9, 10, (64,), generator=generator)
         return torch.randn(64, generator=generator) * 10.0**powers
 
-    loop = Climber(any_run, holding(x=draw()))
+    loop = keeping(any_run, x=draw())
 
     def step():
         loop.model.x.copy_(written := draw())
@@ -333,7 +341,7 @@ def test_a_lone_writers_values_stay_exact_however_they_jump(any_run):
 
 
 def test_a_table_has_no_holes_after_its_hub_has_crashed(voting_run):
-    loop = Climber(voting_run, holding(rows=torch.zeros(20_000, dtype=torch.int32)))
+    loop = keeping(voting_run, rows=torch.zeros(20_000, dtype=torch.int32))
 
     def fill():
         loop.model.rows[loop.site._steps % 20_000] = 1
@@ -379,7 +387,7 @@ def test_a_restarted_hub_that_is_behind_takes_back_none_of_a_sites_counts(tmp_pa
 
     with run.served_apart() as hubs:
         loop, other = (
-            Climber(run, holding(ints=made.long(), floats=made.clone()), region=region)
+            keeping(run, region, ints=made.long(), floats=made.clone())
             for region in ("north", "east")
         )
         for _ in range(6):
@@ -398,7 +406,7 @@ def test_a_restarted_hub_that_is_behind_takes_back_none_of_a_sites_counts(tmp_pa
 @pytest.mark.parametrize("is_averaged", [False, True])
 def test_a_codebook_that_is_filled_once_survives_a_crash_with_its_flag(tmp_path, is_averaged):
     with LocalRun(tmp_path / "run", "beat = 2", regions=["north"]) as run:
-        loop = Climber(run, holding(codebook=torch.zeros(8), filled=torch.tensor(False)))
+        loop = keeping(run, codebook=torch.zeros(8), filled=torch.tensor(False))
 
         def step():
             loop.climb(1)
@@ -443,7 +451,7 @@ def test_a_module_in_buffers_may_be_replaced_by_a_copy(run):
 
 
 def test_a_buffer_may_be_assigned_a_tensor_that_takes_no_write(run):
-    loop = Climber(run, holding(best=torch.zeros(()), level=torch.zeros(4)))
+    loop = keeping(run, best=torch.zeros(()), level=torch.zeros(4))
     with torch.inference_mode():
         loop.model.best = loop.model.best + 2
     loop.model.level = torch.tensor(3.0).expand(4)
@@ -456,14 +464,14 @@ def test_a_buffer_may_be_assigned_a_tensor_that_takes_no_write(run):
 def test_a_buffer_of_one_value_may_have_a_stride(run, is_saved):
     model = make_model()
     model.register_buffer("x", torch.ones(1, 4)[:, 0], persistent=is_saved)
-    loop = Climber(run, model)
+    loop = Climber(run, model, buffers=["x"] * is_saved)
     model.x += 2
     pass_versions(loop)
     assert loop.finish().get("x", model.x) == 3
 
 
 def test_a_float64_buffer_keeps_its_digits_far_from_its_first_value(any_run):
-    loop = Climber(any_run, holding(best=torch.tensor(1e9, dtype=torch.float64)))
+    loop = keeping(any_run, best=torch.tensor(1e9, dtype=torch.float64))
     for value in (20, 1 / 3):
         loop.model.best.fill_(value)
         version = loop.site.version.number
@@ -492,3 +500,27 @@ def test_a_wide_buffer_of_two_writers_stays_within_their_values(run, dtype, regi
     step_until(lambda: loops[0].site.version.number >= 12, step)
     seen += [loop.finish()["x"].item() - 1e9 for loop in loops]
     assert 29.99 <= min(seen) <= max(seen) <= 35.01
+
+
+def test_torchs_own_statistics_need_no_name_but_a_mask_on_its_layer_does(run):
+    layers = [nn.Linear(8, 8) for _ in range(3)]
+    norms = nn.BatchNorm1d(8), torch.jit.script(nn.BatchNorm1d(8))
+    nn.utils.spectral_norm(layers[0])
+    nn.utils.parametrizations.spectral_norm(layers[1])
+    prune.identity(layers[2], "weight")
+    loop = Climber(run, nn.Sequential(*layers, *norms))
+    loop.climb(4, after=lambda: loop.model(torch.randn(4, 8)))
+    layers[2].weight_mask[0] = 0
+    with pytest.raises(headwater.HeadwaterError, match=r"buffers=\['2.weight_mask'\]"):
+        loop.climb(1)
+
+
+def test_a_router_of_transformers_may_move_its_bias_with_no_name(run):
+    from transformers.models.deepseek_v3 import modeling_deepseek_v3 as deepseek
+
+    config = deepseek.DeepseekV3Config(hidden_size=8, n_routed_experts=4)
+    router = deepseek.DeepseekV3TopkRouter(config)
+    nn.init.normal_(router.weight)
+    loop = Climber(run, router)
+    loop.climb(4, after=lambda: router.e_score_correction_bias.add_(1))
+    assert loop.finish()["e_score_correction_bias"].tolist() == [3] * 4

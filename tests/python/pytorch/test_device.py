@@ -317,7 +317,7 @@ def test_a_buffer_on_the_device_leaves_offloaded_parameters_on_the_host(one_hub)
     model = make_model()
     model.register_buffer("mean", torch.zeros(4, device=BEST_DEVICE))
     model.mean.untyped_storage().is_marked = True
-    loop = Climber(one_hub, model)
+    loop = Climber(one_hub, model, buffers=["mean"])
     assert not loop.site._memory.on_device
     model.mean.fill_(3)
     loop.climb(20)

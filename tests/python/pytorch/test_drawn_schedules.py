@@ -7,7 +7,7 @@ import random
 import headwater
 import pytest
 import torch
-from headwater.clock import Clock, Lead, Reading, step_at
+from headwater.clock import Clock, Note, Reading, step_at
 from headwater.pytorch.steps.following import Following
 from known_bug import known_bug
 from local_run import PATIENCE_S, step_until
@@ -41,7 +41,7 @@ class Job:
         self.weights = torch.nn.Parameter(torch.ones(2))
         self.weights.grad = torch.ones(2)
         self.optimizer = torch.optim.SGD([self.weights], 0.1, 0.9)
-        self.following = Following([Lead(*each) for each in json.loads(notes)], int)
+        self.following = Following([Note(*each) for each in json.loads(notes)], int)
         self.made = 0
 
     def schedule(self, kind):
@@ -113,7 +113,7 @@ def without_lost_steps(saved, step, rewinds):
     """Steps that are lost were in no version, so no note has seen the run get that far."""
 
     def mended(note):
-        note = Lead(*note)
+        note = Note(*note)
         return tuple(note._replace(run=min(note.run, step)) if note.rewinds == rewinds else note)
 
     optimizer, schedulers, notes = copy.deepcopy(saved)
@@ -187,30 +187,35 @@ def test_the_loops_own_cut_outlasts_a_restart():
         assert job.step()[0] == pytest.approx(0.1 / 2 / 10)
 
 
-@pytest.mark.parametrize(("rewinds", "step"), [(1, 650), (0, 950)])
-def test_a_checkpoint_from_further_on_keeps_its_lead_if_the_run_has_gone_back(rewinds, step):
+@pytest.mark.parametrize("has_scheduler", [False, True])
+def test_a_lead_that_an_earlier_release_saved_is_turned_into_a_start(has_scheduler):
+    note = [50, 900, 1, 0, 0, []]
+    job = Job("[]" if has_scheduler else json.dumps([note])).schedule("function")
+    if has_scheduler:
+        job.schedulers[0].last_epoch, job.schedulers[0].headwater_lead = 950, tuple(note)
+    with pytest.raises(headwater.HeadwaterError, match="start=-50,"):
+        job.catch_up(910)
+    assert job.catch_up(910, start=-50) == 960
+    assert job.step()[0] == pytest.approx(0.1 / 961)
+
+
+def test_a_checkpoint_from_further_on_needs_a_start_unless_the_run_has_gone_back():
     job = Job().schedule("stairs")
-    note = tuple(Lead(ahead=50, run=900, length=1, start=0))
-    job.schedulers[0].load_state_dict({"last_epoch": 950, "headwater_lead": note})
-    assert job.catch_up(600, rewinds=rewinds) == step
+    note = tuple(Note(0, run=900, length=1, start=0))
+    job.schedulers[0].load_state_dict({"last_epoch": 900, "headwater_lead": note})
+    with pytest.raises(headwater.HeadwaterError, match="start=-900,"):
+        job.catch_up(600)
+    assert job.catch_up(600, rewinds=1) == 600
 
 
-def test_the_sites_state_alone_keeps_a_lead(caplog):
-    job = Job().schedule("function")
-    for _ in range(100):
-        job.step()
-    assert job.catch_up(0) == 100
-    assert "start=-100" in caplog.text
-    assert Job(job.save()[2]).schedule("function").catch_up(20) == 120
-
-
-def test_a_scheduler_that_could_not_save_a_lead_is_told_its_start():
-    job = Job().schedule("deepspeed")
+@pytest.mark.parametrize(("kind", "run"), [("function", 0), ("function", 20), ("deepspeed", 0)])
+def test_a_scheduler_that_is_ahead_of_the_run_is_told_its_start(kind, run):
+    job = Job().schedule(kind)
     for _ in range(100):
         job.step()
     with pytest.raises(headwater.HeadwaterError, match="start=-100"):
-        job.catch_up(0)
-    assert job.catch_up(0, start=-100) == 100
+        job.catch_up(run)
+    assert job.catch_up(run, start=-100) == 100 + run
 
 
 @pytest.mark.parametrize("kind", ["warm-up", "cosine", "stairs"])
@@ -230,19 +235,21 @@ def test_a_real_site_restarts_from_its_optimizer_and_its_state(run, kind):
     assert alone.made == 60
 
 
-def test_a_site_without_the_checkpoint_gets_the_first_sites_lead(run):
+def test_a_site_without_the_checkpoint_has_the_first_sites_schedule(run):
     first, late = Job().schedule("function"), Job().schedule("function")
     for _ in range(100):
         first.step()
-    assert Climber(run).site.catch_up(first.schedulers) == 100
-    step = Climber(run).site.catch_up(late.schedulers)
-    with known_bug("the run doesn't know where its schedule began"):
-        assert step == 100
+    site = Climber(run).site
+    with pytest.raises(headwater.HeadwaterError, match="start=-100"):
+        site.catch_up(first.schedulers)
+    assert site.catch_up(first.schedulers, start=-100) == 100
+    assert Climber(run).site.catch_up(late.schedulers, start=-100) == 100
+    assert late.step() == pytest.approx(first.step())
 
 
 def test_a_phase_has_its_own_steps_though_the_runs_count_comes_late():
     """The site joins with a model of step 3, though the first phase has left at step 10."""
-    clock = Clock(Reading(3 - 10, 0, 0), 0)
+    clock = Clock(Reading(3 - 10, 0, 0))
     steps = [step_at(clock.read(Reading(3 - 10, own, 0)), 1) for own in range(4)]
     with known_bug("a site learns the run's count only with a model"):
         assert steps == [0, 1, 2, 3]
@@ -250,16 +257,15 @@ def test_a_phase_has_its_own_steps_though_the_runs_count_comes_late():
 
 def test_a_fast_site_does_not_end_before_the_run():
     """It makes ten steps for each of the run, and sees a version after every twelfth of those."""
-    clock, own = Clock(Reading(0, 0, 0), 0), 0
+    clock, own = Clock(Reading(0, 0, 0)), 0
     while clock.read(Reading(own // 120 * 12, own, own // 120 * 120)) < 200:
         own += 1
     assert own // 10 >= 200
 
 
-def test_a_site_that_is_hardly_faster_does_not_end_before_the_run():
+def test_a_site_that_is_hardly_faster_ends_less_than_a_version_before_the_run():
     """It gains four steps on the run in all, which is less than a version has."""
-    clock, run = Clock(Reading(0, 0, 0), 0), 0
+    clock, run = Clock(Reading(0, 0, 0)), 0
     while clock.read(Reading(run // 12 * 12, run * 1.02, run // 12 * 12 * 1.02)) < 200:
         run += 1
-    with known_bug("so small a lead looks like late news of a version"):
-        assert run >= 200
+    assert run > 200 - 12

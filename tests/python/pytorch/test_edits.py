@@ -45,11 +45,10 @@ def test_a_write_between_two_optimizers_is_named(plain_run, device):
     model = make_model("critic", "w").to(device)
     both = [torch.optim.SGD([model[name]], RATE) for name in model]
     loop = Climber(plain_run, model, both)
-    for optimizer in both * 3:
-        loop.climb(1, optimizer)
+    loop.climb(3, *both)
     loop.climb(1, both[0], after=lambda: model["critic"].clamp_(max=1))
     with pytest.raises(headwater.HeadwaterError, match=f"'critic' {UNDECLARED}"):
-        loop.climb(1, both[1])
+        both[1].step()
     assert_climbed(plain_run, loop.finish()["critic"], 3)
 
 

@@ -144,7 +144,7 @@ def test_master_weights_inside_zero_are_named(mesh, run):
     model = make_model()
     optimizer = ZeroRedundancyOptimizer(model.parameters(), WithMasters, lr=RATE)
     with pytest.raises(headwater.HeadwaterError, match="WithMasters keeps its own copy of 'w'"):
-        Climber(run, model, optimizer).climb(1)
+        Climber(run, model, optimizer, decay=0).climb(1)
 
 
 @pytest.mark.parametrize("turns", ["a ab", "a a ab", "a abc", "a ac ab", "abc"])
@@ -155,8 +155,8 @@ def test_an_optimizer_that_sits_out_adds_no_steps(plain_run, turns, are_given):
     given = list(optimizers.values()) if are_given else optimizers["a"]
     loop = Climber(plain_run, model, given, tokens_per_step=10)
     iterations = turns.split() * 12
-    for name in "".join(iterations):
-        loop.climb(1, optimizers[name])
+    for names in iterations:
+        loop.climb(1, *map(optimizers.get, names))
     weights = loop.finish()
     for name in "abc":
         assert_climbed(plain_run, weights[name], "".join(iterations).count(name))
@@ -172,8 +172,7 @@ def steps_with_catching_up(run, iterations):
     for names in iterations:
         for _ in range(2):  # As for each batch whose gradient is accumulated.
             loop.site.catch_up(schedulers)
-        for name in names:
-            loop.climb(1, optimizers[name])
+        loop.climb(1, *map(optimizers.get, names))
     loop.site.catch_up(schedulers)
     loop.finish()
     return loop.site._steps

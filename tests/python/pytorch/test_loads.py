@@ -197,7 +197,7 @@ def test_an_optimizer_may_give_a_parameter_new_memory_at_every_step(any_run):
                 each.data = each.data - RATE * each.grad
 
     model = make_model()
-    loop = Climber(any_run, model, Replacing(model.parameters(), {}))
+    loop = Climber(any_run, model, Replacing(model.parameters(), {}), decay=0)
     loop.climb(40)
     assert_climbed(any_run, loop.finish()["w"], 40)
 

@@ -185,7 +185,7 @@ class Odd(nn.Module):
 
 def test_channels_last_scalars_masks_and_replaced_buffers(plain_run, device):
     model = Odd().to(device)
-    loop = Loop(plain_run, model, rate=1, kind=torch.optim.SGD)
+    loop = Loop(plain_run, model, rate=1, kind=torch.optim.SGD, buffers=["count"])
     model.convolve.weight.grad = torch.randn_like(model.convolve.weight)
     loop.optimizer.step()
     loop.optimizer.zero_grad()
@@ -195,7 +195,7 @@ def test_channels_last_scalars_masks_and_replaced_buffers(plain_run, device):
         loop.optimizer.step()
     loop.site.leave(PATIENCE_S)
     other = Odd().to(device, memory_format=torch.contiguous_format)
-    follower = Loop(plain_run, other)
+    follower = Loop(plain_run, other, buffers=["count"])
     step_until(lambda: other.count == 5, follower.idle)
     assert torch.allclose(other.convolve.weight, model.convolve.weight, atol=0.05)
     assert torch.equal(other.mask, model.mask)
@@ -216,7 +216,7 @@ def test_a_step_that_calls_its_parents_counts_once(run):
             self.param_groups[0]["params"][0].data *= 0.999
 
     torch.optim.SGD(nn.Linear(1, 1).parameters())  # From now on SGD.step runs the hooks too.
-    loop = Loop(run, nn.Linear(8, 8), kind=Decaying)
+    loop = Loop(run, nn.Linear(8, 8), kind=Decaying, decay=0)
     for _ in range(10):
         loop.step()
     loop.site.leave(PATIENCE_S)

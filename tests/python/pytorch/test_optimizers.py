@@ -1,5 +1,6 @@
 """All of every optimizer's work arrives, and a merge stays merged."""
 
+import contextlib
 from copy import deepcopy
 from types import SimpleNamespace
 from unittest.mock import MagicMock
@@ -29,8 +30,8 @@ def test_any_optimizer_may_sit_out(any_run):
     a, b = (optim.SGD([model[name]], RATE) for name in "ab")
     loop = Climber(any_run, model, [a, b])
     for turns, steps in ([a], 20), ([a, b], 20), ([b], 20), ([a], 1):
-        for optimizer in turns * steps:
-            loop.climb(1, optimizer)
+        for _ in range(steps):
+            loop.climb(1, *turns)
     weights = loop.finish()
     assert_climbed(any_run, weights["a"], 41)
     assert_climbed(any_run, weights["b"], 40)
@@ -206,7 +207,7 @@ class Masters(optim.Optimizer):
 @pytest.mark.parametrize(("dtype", "pull"), [(torch.bfloat16, 1), (torch.float32, 0.1)])
 def test_an_optimizer_with_its_own_weights_is_stopped_before_it_sends(any_run, dtype, pull):
     model = make_model().to(dtype)
-    loop = Climber(any_run, model, Masters(model.parameters(), pull))
+    loop = Climber(any_run, model, Masters(model.parameters(), pull), decay=0)
     with pytest.raises(headwater.HeadwaterError, match="Masters keeps its own copy of 'w'"):
         loop.climb(1)
     assert torch.equal(loop.finish()["w"], first_weights().to(dtype))
@@ -214,7 +215,7 @@ def test_an_optimizer_with_its_own_weights_is_stopped_before_it_sends(any_run, d
 
 def test_masters_of_weights_that_begin_at_zero_are_stopped_too(run):
     model = nn.ParameterDict({"w": torch.zeros(256)})
-    loop = Climber(run, model, Masters(model.parameters(), 1))
+    loop = Climber(run, model, Masters(model.parameters(), 1), decay=0)
     with pytest.raises(headwater.HeadwaterError, match="Masters keeps its own copy of 'w'"):
         loop.climb(2)
 
@@ -229,7 +230,7 @@ def test_a_velocity_is_no_copy_of_weights_that_began_at_zero(run, first_rate):
             weights.data += velocity.mul_(0.9).add_(group["lr"] * first_weights())
 
     model = nn.ParameterDict({"w": torch.zeros(256)})
-    loop = Climber(run, model, Momentum(model.parameters(), {"lr": first_rate}))
+    loop = Climber(run, model, Momentum(model.parameters(), {"lr": first_rate}), decay=0)
     loop.climb(1)
     loop.optimizer.param_groups[0]["lr"] = RATE
     loop.climb(9)
@@ -246,7 +247,7 @@ def test_an_optimizer_may_keep_its_first_weights_to_measure_from(run):
             super().step()
 
     model = make_model()
-    Climber(run, model, Measuring(model.parameters(), RATE)).climb(10)
+    Climber(run, model, Measuring(model.parameters(), RATE), decay=0).climb(10)
 
 
 @pytest.mark.parametrize("period", [1, 6, 20, 100])
@@ -266,7 +267,7 @@ def test_an_optimizer_that_goes_back_to_its_copy_is_stopped(run, period):
                     first.copy_(weights.data)
 
     model = make_model()
-    loop = Climber(run, model, Returning(model.parameters(), RATE))
+    loop = Climber(run, model, Returning(model.parameters(), RATE), decay=0)
     with pytest.raises(headwater.HeadwaterError, match="Returning keeps its own copy of 'w'"):
         loop.climb(40)
     assert loop.site._steps == 1
@@ -285,7 +286,7 @@ def test_lookahead_is_stopped_though_it_has_no_slow_weights_yet(run):
 def test_slow_weights_from_before_the_join_are_named_before_anything_is_sent(run):
     Climber(run)
     model = nn.ParameterDict({"w": first_weights().flip(0)})
-    loop = Climber(run, model, Masters(model.parameters(), 0.01))
+    loop = Climber(run, model, Masters(model.parameters(), 0.01), decay=0)
     with pytest.raises(headwater.HeadwaterError, match="Masters keeps its own copy of 'w'"):
         loop.climb(1)
 
@@ -297,7 +298,7 @@ def test_an_optimizer_may_keep_the_weights_for_the_length_of_a_step(run):
             super().step()
 
     model = make_model()
-    Climber(run, model, Careful(model.parameters(), RATE)).climb(10)
+    Climber(run, model, Careful(model.parameters(), RATE), decay=0).climb(10)
 
 
 def test_two_parameters_on_the_same_memory_are_one(any_run):
@@ -427,19 +428,16 @@ class Exiting(torch.optim.SGD):
                 sys.exit(1)
 model = torch.nn.ParameterList([torch.zeros(4), torch.zeros(4)])
 optimizer = Exiting(model.parameters())
-site = headwater.join(model, optimizer)
+site = headwater.join(model, optimizer, decay=0)
 optimizer.step(False)  # A first step isn't sent alone.
 optimizer.step(True)
 """
 
 
-def test_an_exit_inside_a_step_hands_in_no_half_of_it(run):
-    errors = run.python("-c", EXITS).communicate(timeout=PATIENCE_S)[1]
-    loop = Climber(run, nn.ParameterList([torch.zeros(4), torch.zeros(4)]))
-    loop.climb(1)
-    weights = loop.finish()
-    assert weights["0"].tolist() == pytest.approx(weights["1"].tolist(), abs=0.01)
-    assert "in the middle of a step" in errors
+def test_an_exit_inside_a_step_hands_in_the_finished_steps_and_no_half_of_it(plain_run):
+    plain_run.python("-c", EXITS).communicate(timeout=PATIENCE_S)
+    for weights in plain_run.exported().values():
+        assert weights.tolist() == pytest.approx([1] * 4, abs=0.01)
 
 
 def test_a_step_of_a_stack_that_names_its_last_tensor_is_no_skip():
@@ -606,7 +604,7 @@ def test_an_optimizer_with_attributes_may_keep_its_first_weights_to_measure_from
     model = make_model()
     optimizer = Measuring(model.parameters(), RATE)
     optimizer.key, optimizer.suffixes = "first", ["_weights"]
-    Climber(run, model, optimizer).climb(10)
+    Climber(run, model, optimizer, decay=0).climb(10)
 
 
 @pytest.mark.parametrize(
@@ -623,7 +621,7 @@ def test_an_optimizer_may_project_the_weights_and_draw_random_numbers(run, proje
             self.state[weights]["draw"] = torch.rand(())
 
     model = make_model()
-    loop = Climber(run, model, Projecting(model.parameters(), RATE, momentum=0.9))
+    loop = Climber(run, model, Projecting(model.parameters(), RATE, momentum=0.9), decay=0)
     torch.manual_seed(0)
     loop.climb(5)
     torch.manual_seed(0)
@@ -641,3 +639,21 @@ def test_an_optimizers_step_may_also_step_the_scripts_scheduler(run):
     scheduler = optim.lr_scheduler.ConstantLR(optimizer, 1)
     Climber(run, model, optimizer, decay=lambda group, _: 0.01 * group["lr"]).climb(5)
     assert scheduler.last_epoch == 5
+
+
+@pytest.mark.parametrize("is_given", [False, True])
+@pytest.mark.parametrize("fails_at", [0, 2])
+def test_steps_go_on_after_one_that_raised_inside_another(plain_run, is_given, fails_at):
+    class Fragile(optim.SGD):
+        def step(self):
+            super().step(closure=lambda: 1 / (next(calls) != fails_at))
+
+    model, calls = make_model(), iter(range(9))
+    optim.SGD(model.parameters())  # Only now does the parent's step run hooks too.
+    optimizer = Fragile(model.parameters(), RATE)
+    site = plain_run.join(headwater.join, model, optimizer if is_given else None, decay=0)
+    model["w"].grad = -torch.ones_like(model["w"])
+    for _ in range(5):
+        with contextlib.suppress(ZeroDivisionError):
+            optimizer.step()
+    assert site._steps == 4

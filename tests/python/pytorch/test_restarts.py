@@ -54,7 +54,7 @@ def test_masters_carry_steps_that_bf16_would_lose_and_merges_reach_the_model(pla
     first, second = (make_model().to(device, torch.bfloat16) for _ in range(2))
     start = first["w"].detach().float().cpu()
     keeper = KeepsMasters(first)
-    loop = Climber(plain_run, first, keeper, masters=keeper.masters)
+    loop = Climber(plain_run, first, keeper, masters=keeper.masters, decay=0)
 
     master = torch.zeros(256, device=device)  # This optimizer is given the masters themselves.
     optimizer = torch.optim.SGD([master], RATE)
@@ -72,7 +72,7 @@ def test_masters_carry_steps_that_bf16_would_lose_and_merges_reach_the_model(pla
 def test_an_optimizer_that_has_replaced_its_masters_is_stopped(run, device):
     model = make_model().to(device, torch.bfloat16)
     keeper = KeepsMasters(model)
-    loop = Climber(run, model, keeper, masters=dict(keeper.masters))
+    loop = Climber(run, model, keeper, masters=dict(keeper.masters), decay=0)
     loop.climb(5)
     keeper.masters["w"] = keeper.masters["w"].clone()  # As its load_state_dict may.
     with pytest.raises(headwater.HeadwaterError, match="'w' was trained, but not its master"):

@@ -207,9 +207,13 @@ def test_a_save_that_exchanges_two_names_gets_its_own_weights_from_a_run_of_rele
     earlier, later = (nn.ParameterDict({name: torch.randn(8) for name in "ab"}) for _ in range(2))
     later.register_state_dict_post_hook(lambda _, x, *__: x.update(a=x["b"], b=x["a"]))
     first = train(exact, earlier)
-    exact.join(headwater.join, later)
-    with known_bug("both namings fit the run"):
-        torch.testing.assert_close(later["a"].data, first["a"])
+    with pytest.raises(headwater.HeadwaterError, match=r"'a': headwater.Place\(name='b'\)"):
+        exact.join(headwater.join, later)
+    exact.join(headwater.join, later, places=dict.fromkeys("ab", headwater.Place()))
+    torch.testing.assert_close(later["a"].data, first["a"])
+    exchanged = {"a": headwater.Place(name="b"), "b": headwater.Place(name="a")}
+    exact.join(headwater.join, later, places=exchanged)
+    torch.testing.assert_close(later.state_dict(), first)
 
 
 def test_join_says_so_too_of_a_key_that_a_hook_adds(run, caplog):

@@ -12,9 +12,8 @@ import torch.distributed.checkpoint as dcp
 from accelerate import Accelerator
 from accelerate.utils.deepspeed import DeepSpeedSchedulerWrapper
 from backups import ShapedRun, back_up
-from headwater.clock import Lead
+from headwater.clock import Note
 from headwater.pytorch.steps.schedules import Schedulers, schedule_of
-from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun, headwater_command, step_until
 from loops import RATE, Climber
 from torch import nn
@@ -85,7 +84,7 @@ def test_a_schedule_repeats_its_rates_when_the_run_goes_back(kind, rate, restart
     for steps in [range(39), range(20, 30), range(3, 39), range(9)]:
         follower = Schedulers(scheduler) if restarts else follower
         for step in steps:
-            follower.note(Lead(0, step, 1, 0))
+            follower.note(Note(0, step, 1, 0))
             follower.move_to(step)
             assert settings_of(optimizer) == first.setdefault(step, settings_of(optimizer))
             optimizer.step()
@@ -133,6 +132,7 @@ class Own(kinds.StepLR):
         (kinds.StepLR, False),
         (kinds.StepLR, True),
         (Own, False),
+        (Own, True),
     ],
 )
 def test_a_repeated_step_keeps_a_second_cut_and_one_beside_any_scheduler(kind, cuts_first, rate):
@@ -148,9 +148,20 @@ def test_a_repeated_step_keeps_a_second_cut_and_one_beside_any_scheduler(kind, c
         group["lr"] /= 2 - cuts_first
 
 
-def test_a_repeated_step_keeps_a_cut_that_comes_before_any_schedulers_step():
-    with known_bug("only a trial shows the cut, and an unknown scheduler may not bear one"):
-        test_a_repeated_step_keeps_a_second_cut_and_one_beside_any_scheduler(Own, True, 1.0)
+def test_a_scheduler_with_a_state_that_can_not_be_put_back_refuses_to_repeat_a_step():
+    class Listed(kinds.LRScheduler):
+        rates = iter(range(100, 0, -1))
+
+        def get_lr(self):
+            return [next(self.rates)]
+
+    scheduler = Listed(make_optimizer(1.0))
+    follower = Schedulers(scheduler)
+    follower.move_to(0)
+    scheduler.optimizer.step()
+    scheduler.step()
+    with pytest.raises(headwater.HeadwaterError, match="another rate when it repeats a step"):
+        follower.move_to(0)
 
 
 @pytest.mark.parametrize("first_step", [0, 11])
@@ -163,7 +174,7 @@ def test_every_cut_after_the_end_of_a_warm_up_stays(run, first_step):
     for _ in range(first_step):
         warm_up.step()
     for turn in range(80):
-        loop.site.catch_up(warm_up, end=10)
+        loop.site.catch_up(warm_up, start=-first_step, end=10)
         assert warm_up.last_epoch <= max(10, first_step)
         loop.climb(1, after=warm_up.step)
         if turn % 10 == 5 and turn > 30:
@@ -328,24 +339,24 @@ def resumed(saved):
     return scheduler
 
 
-def test_a_checkpoint_keeps_its_lead_through_a_restart(run):
+def test_a_checkpoint_keeps_its_place_through_a_restart(run):
     scheduler = kinds.StepLR(make_optimizer(), 1)
     scheduler.last_epoch = 1000
     first = Climber(run)
-    assert first.site.catch_up(scheduler) == 1000
+    assert first.site.catch_up(scheduler, start=-1000) == 1000
     saved = copy.deepcopy(scheduler.state_dict())
     first.climb(50)
     first.finish()
-    assert Climber(run).site.catch_up(resumed(saved)) == 1050
+    assert Climber(run).site.catch_up(resumed(saved), start=-1000) == 1050
 
 
-def test_a_distributed_checkpoint_keeps_the_lead_too(run):
+def test_a_distributed_checkpoint_keeps_its_place_too(run):
     def parts():
         return {"site": Climber(run).site, "scheduler": kinds.StepLR(make_optimizer(), 1)}
 
     first = parts()
     first["scheduler"].last_epoch = 1000
-    assert first["site"].catch_up(first["scheduler"]) == 1000
+    assert first["site"].catch_up(first["scheduler"], start=-1000) == 1000
     dcp.save(first, checkpoint_id=run.folder / "checkpoint")
     other = Climber(run)
     other.climb(50)
@@ -353,7 +364,7 @@ def test_a_distributed_checkpoint_keeps_the_lead_too(run):
     second = parts()
     dcp.load(second, checkpoint_id=run.folder / "checkpoint")
     step_until(lambda: second["site"].progress.steps == 50)
-    assert second["site"].catch_up(second["scheduler"]) == 1050
+    assert second["site"].catch_up(second["scheduler"], start=-1000) == 1050
 
 
 def test_a_scheduler_of_a_distributed_checkpoint_goes_back_with_the_run(run, tmp_path):
@@ -382,9 +393,9 @@ def test_a_scheduler_of_a_distributed_checkpoint_goes_back_with_the_run(run, tmp
 def test_a_scheduler_goes_back_though_the_run_has_passed_the_step_that_its_site_last_saw():
     scheduler = kinds.StepLR(make_optimizer(), 1)
     follower = Schedulers(scheduler)
-    follower.note(Lead(0, 10, 1, 0))
+    follower.note(Note(0, 10, 1, 0))
     follower.move_to(40)  # The site trains alone.
-    follower.note(Lead(0, 15, 1, 0, rewinds=1))
+    follower.note(Note(0, 15, 1, 0, rewinds=1))
     follower.move_to(15)
     assert scheduler.last_epoch == 15
 
@@ -399,11 +410,14 @@ def test_a_fast_site_gains_no_lead_by_a_restart(run):
     assert Climber(run).site.catch_up(resumed(scheduler.state_dict()), per_steps=100) == 0
 
 
-def test_a_checkpoint_of_another_run_gets_a_new_lead(run, tmp_path):
+def test_a_checkpoint_of_another_run_needs_a_start(run, tmp_path):
     scheduler = kinds.StepLR(make_optimizer(), 1)
     first = Climber(run)
     first.climb(50)
     first.finish()
     assert Climber(run).site.catch_up(scheduler) == 50
     with LocalRun(tmp_path / "next") as second:
-        assert Climber(second).site.catch_up(resumed(scheduler.state_dict())) == 50
+        site, loaded = Climber(second).site, resumed(scheduler.state_dict())
+        with pytest.raises(headwater.HeadwaterError, match="start=-50,"):
+            site.catch_up(loaded)
+        assert site.catch_up(loaded, start=-50) == 50

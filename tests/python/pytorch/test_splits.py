@@ -10,7 +10,6 @@ import torch
 import torch.distributed as dist
 from headwater import Place
 from headwater.pytorch.model.places import piece_of
-from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun, output_of
 from loops import EXACT
 from safetensors.torch import load_file
@@ -155,21 +154,5 @@ def test_fsdp1_trains_as_it_does_alone_and_follows_others():
     assert output.count("passed ") == len(cases)
 
 
-@pytest.fixture(scope="module")
-def undeclared():
-    return launch(Path(__file__).with_name("undeclared.py"), ranks=2)
-
-
-def test_an_undeclared_split_is_refused_or_gives_the_model_of_the_job_alone(undeclared):
-    assert "passed" in undeclared
-
-
-def test_an_undeclared_tie_is_noticed_though_much_noise_has_parted_it(undeclared):
-    with known_bug("its steps are then alike only as two stages' with one seed may be"):
-        assert "much noise: True" in undeclared
-
-
-def test_an_undeclared_tie_is_stopped_though_the_stages_have_one_seed(undeclared):
-    assert "one seed:" in undeclared
-    with known_bug("blocks that begin as the identity move alike too"):
-        assert "one seed: True" in undeclared
+def test_an_undeclared_split_or_tie_is_refused():
+    assert "passed" in launch(Path(__file__).with_name("undeclared.py"), ranks=2)

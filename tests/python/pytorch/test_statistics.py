@@ -44,7 +44,7 @@ class Mixture(nn.Module):
         return torch.einsum("be,bec->bc", gates, self.experts(inputs).view(-1, EXPERTS, CLASSES))
 
 
-def trained_export(folder, build, seed=0, steps=400):
+def trained_export(folder, build, seed=0, steps=400, **stated):
     """Four sites in two regions. Returns a model with the export."""
     torch.manual_seed(seed)
     random = torch.Generator().manual_seed(seed)
@@ -53,7 +53,9 @@ def trained_export(folder, build, seed=0, steps=400):
         for region in ["north", "south"] * 2:
             model = build()
             optimizer = torch.optim.Adam(model.parameters(), 2e-3)
-            site = run.join(headwater.join, model, optimizer, region=region, tokens_per_step=256)
+            site = run.join(
+                headwater.join, model, optimizer, region=region, tokens_per_step=256, **stated
+            )
             loops.append((model, optimizer, site))
         for step in range(steps):
             for model, optimizer, _ in loops:
@@ -89,7 +91,7 @@ def test_batch_norms_statistics_are_as_good_as_those_of_the_test_data(tmp_path):
 
 
 def test_a_routers_bias_evens_out_its_experts(tmp_path):
-    model = trained_export(tmp_path, Mixture)
+    model = trained_export(tmp_path, Mixture, buffers=["bias"])
     unbiased = with_buffers_of(model, Mixture())
     assert loss_of(model) < 1.02 * loss_of(unbiased)
     assert model.loads.max() < 1.3 < 1.4 < unbiased.loads.max()

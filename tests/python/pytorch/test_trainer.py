@@ -302,7 +302,10 @@ def test_a_job_that_began_alone_may_join_and_save(run):
     alone = Job(run, max_steps=10, save_strategy="steps")
     alone.trainer.remove_callback(alone.callback)
     alone.train()
-    joined = Job(run, max_steps=30, save_strategy="steps", save_steps=5)
+    with pytest.raises(headwater.HeadwaterError, match="start=-10, which is start_step="):
+        Job(run, max_steps=30).train(resume_from_checkpoint=True)
+    moved = {"start_step": -10}
+    joined = Job(run, options=moved, max_steps=30, save_strategy="steps", save_steps=5)
     assert len(joined.train(resume_from_checkpoint=True).rates) == 20
 
 

@@ -7,7 +7,6 @@ import pytest
 import torch
 from headwater.pytorch.model.tensors import Inventory
 from headwater.pytorch.steps.optimizers import Optimizers
-from known_bug import known_bug
 from local_run import LocalRun, step_until
 from loops import RATE, Climber, first_weights, make_model
 from torch import nn, optim
@@ -148,14 +147,11 @@ def test_a_stated_decay_is_in_no_update(tmp_path, dtype):
     assert left == pytest.approx((1 - 2e-4) ** 300, abs=0.01)
 
 
-@pytest.mark.parametrize("key", ["weight_decay", "wd", "muon_wd", "decay"])
-@pytest.mark.parametrize("is_attribute", [False, True])
-def test_a_decay_of_unknown_formula_stops_the_first_step(run, key, is_attribute):
+@pytest.mark.parametrize("settings", [{"weight_decay": 1.2}, {"shrinking": 1.2}, {}])
+def test_an_unknown_optimizer_stops_the_first_step_whatever_its_settings(run, settings):
     model = make_model()
-    optimizer = Squared(model.parameters())
-    (vars(optimizer) if is_attribute else optimizer.param_groups[0])[key] = 1.2
-    loop = Climber(run, model, optimizer)
-    with pytest.raises(headwater.HeadwaterError, match=f"'{key}'.* decay={{Squared: lambda"):
+    loop = Climber(run, model, Squared(model.parameters(), **settings))
+    with pytest.raises(headwater.HeadwaterError, match=r"decay={Squared: lambda"):
         loop.climb(1)
     assert torch.equal(model["w"], first_weights())
 
@@ -170,8 +166,7 @@ def test_a_step_of_its_own_makes_the_formula_of_a_subclass_unknown(run):
 
     loop = Climber(run)
     loop.climb(2, Renamed(loop.model.parameters()))
-    loop.climb(2, Cautious(loop.model.parameters(), weight_decay=0))
-    with pytest.raises(headwater.HeadwaterError, match="Cautious has a setting 'weight_decay'"):
+    with pytest.raises(headwater.HeadwaterError, match="the step of Cautious"):
         loop.climb(1, Cautious(loop.model.parameters()))
 
 
@@ -183,7 +178,7 @@ def test_an_optimizer_does_not_hide_the_decay_of_one_that_it_steps(run):
     model = make_model()
     inner = optim.AdamW(model.parameters())
     loop = Climber(run, model, Outer(model.parameters(), {}))
-    with pytest.raises(headwater.HeadwaterError, match="Outer has a setting 'weight_decay'"):
+    with pytest.raises(headwater.HeadwaterError, match="the step of Outer"):
         loop.climb(2)
 
 
@@ -204,8 +199,7 @@ def test_each_optimizer_keeps_its_own_formula_and_rounding(run):
     stated = {"decay": {Squared: squared, optim.SGD: 0}, "rounding": "unbiased"}
     loop = Climber(run, model, optimizers, **stated)
     native = loop.site._native = Mock(wraps=loop.site._native)
-    for each in optimizers:
-        loop.climb(1, each)
+    loop.climb(1, *optimizers)
     found = [each.args for each in native.report_decay.call_args_list]
     assert found == [([2**-9, 0, 0], True), ([0, 2**-5, 0], False)]
 
@@ -261,13 +255,6 @@ def test_a_fused_decay_in_bf16_is_stopped_before_a_warm_up_has_moved_anything(ru
     with pytest.raises(headwater.HeadwaterError, match=r'fused=False.*optim="adamw_torch"'):
         loop.climb(1)
     assert not loop.optimizer.state
-
-
-def test_a_fused_optimizer_may_decay_bf16_parameters(run):
-    model = make_model().bfloat16()
-    loop = Climber(run, model, optim.AdamW(model.parameters(), RATE, fused=True))
-    with known_bug("no one share describes that decay", headwater.HeadwaterError):
-        loop.climb(1)
 
 
 def test_a_fused_step_may_have_bf16_parameters_with_no_decay_or_that_are_not_shared(run):

@@ -1,11 +1,11 @@
 """Buffers whose types only torch models may have."""
 
+import math
+import random
 import sys
 
-import headwater
-import pytest
 import torch
-from known_bug import known_bug
+from local_run import step_until
 from loops import Climber, make_model
 
 EXTREMES = [sys.float_info.max, -sys.float_info.max, torch.finfo(torch.float32).max]
@@ -18,7 +18,7 @@ def model_with(values):
 
 
 def test_a_float64_buffer_may_hold_the_largest_values(run):
-    loop = Climber(run, model_with([*EXTREMES, EXTREMES[0]]))
+    loop = Climber(run, model_with([*EXTREMES, EXTREMES[0]]), buffers=["best"])
     loop.model.best[-1] = 0.1
     loop.climb(3)
     assert loop.finish()["best"].tolist() == [*EXTREMES, 0.1]
@@ -26,9 +26,13 @@ def test_a_float64_buffer_may_hold_the_largest_values(run):
 
 
 def test_a_float64_buffer_may_hold_other_values_beyond_the_range_of_fp32(run):
-    with known_bug("it travels as a sum of floats", pytest.fail.Exception):
-        try:
-            Climber(run, model_with([1e300]))
-        except headwater.HeadwaterError as error:
-            assert "beyond the range of fp32" in str(error)
-            pytest.fail(str(error))
+    dice = random.Random(0)
+    values = [math.ldexp(dice.uniform(-2, 2), dice.randrange(128, 1023)) for _ in range(500)]
+    values += [1e300, 2.0**128, -(2.0**1023), math.nextafter(EXTREMES[2], math.inf), math.inf]
+    loop = Climber(run, model_with(values), buffers=["best"])
+    loop.model.best.fill_(0.1)
+    step_until(lambda: loop.site.version.number > 2, lambda: loop.climb(1))
+    loop.model.best[1:] = model_with(values).best[1:]
+    loop.climb(1)
+    assert loop.finish()["best"].tolist() == [0.1, *values[1:]]
+    assert Climber(run, model_with([0] * len(values))).model.best.tolist() == [0.1, *values[1:]]

@@ -1,7 +1,7 @@
 """Writes a version into a PyTorch model, a shard at a time."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Generator, Iterator
 from contextlib import closing
 from typing import NamedTuple
 
@@ -15,7 +15,7 @@ from headwater.pytorch.model.constants import has_fingerprint
 from headwater.pytorch.model.naming import possible_namings
 from headwater.pytorch.model.places import Part
 from headwater.pytorch.model.tensors import Inventory, ModelTensor, Role
-from headwater.reader import HeldVersion, Shard, TensorSpec
+from headwater.records import Shard, TensorSpec
 
 
 class Target(NamedTuple):
@@ -37,7 +37,12 @@ class Target(NamedTuple):
         whole[tuple(map(torch.from_numpy, indexes))] = values.to(whole)
 
 
-def load_version(version: HeldVersion, model: nn.Module, local: Collection[str]) -> None:
+def load_version(
+    specs: list[TensorSpec],
+    read: Callable[[], Generator[Shard, None, None]],
+    model: nn.Module,
+    local: Collection[str],
+) -> None:
     """A model that isn't the run's is refused before any of it is written."""
     if not isinstance(model, nn.Module):
         raise HeadwaterError(f"the model is a {type(model).__name__}; give a torch.nn.Module")
@@ -47,8 +52,8 @@ def load_version(version: HeldVersion, model: nn.Module, local: Collection[str])
             "a version can't be loaded into a sharded model; use a whole model, or take each "
             "rank's values from version.shards()"
         )
-    targets = _find_targets(inventory, version.tensors)
-    for spec in version.tensors:
+    targets = _find_targets(inventory, specs)
+    for spec in specs:
         for tensor, part in targets[spec.name]:
             if not spec.fingerprint:
                 tensor.make_writable()
@@ -57,7 +62,7 @@ def load_version(version: HeldVersion, model: nn.Module, local: Collection[str])
                     f"the frozen tensor {spec.name!r} differs from the run's. Hubs have no values "
                     "of it, so first load the weights that the run's sites have"
                 )
-    with torch.no_grad(), closing(version.shards()) as shards:
+    with torch.no_grad(), closing(read()) as shards:
         for shard in shards:
             for target in targets[shard.name]:
                 target.write(shard)

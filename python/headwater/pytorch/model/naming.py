@@ -24,6 +24,8 @@ from headwater.pytorch.model.tensors import WRAPPED, Inventory, ModelTensor, Rol
 from headwater.pytorch.model.tracing import Traced, parts_in
 from headwater.pytorch.ranks import Ranks
 
+NARROW_INTEGERS = (torch.int32, torch.int16, torch.int8, torch.uint8)
+
 Joined = TypeVar("Joined")
 Saved = dict[str, object]
 Slot = tuple[Saved, str]  # Where a module has a tensor, and its key there.
@@ -35,13 +37,18 @@ def join_as_saved(inventory: Inventory, ranks: Ranks, join: Callable[[], Joined]
     has those of its files, and one of release 0.2 those of the model's modules."""
     tried: list[object] = []
     refusals: dict[str, str] = {}
-    for source, naming in _namings(inventory, ranks):
+    # In a run that began before `buffers` named them, narrow integers have their own type.
+    narrow = [x for x in inventory.having(Role.STATISTIC) if x.value.dtype in NARROW_INTEGERS]
+    roles = [Role.STATISTIC] + [Role.DISCRETE] * ranks.most(bool(narrow))
+    for role, (source, naming) in ((x, y) for x in roles for y in _namings(inventory, ranks)):
         names = [part.name for parts in naming.values() for part in parts]
-        if (every := ranks.gather(names)) in tried:
+        if (every := ranks.gather((role, names))) in tried:
             continue
         tried.append(every)
         for tensor in inventory.tensors:
             tensor.saved = naming.get(tensor)
+        for tensor in narrow:
+            tensor.role = role
         try:
             return join()
         except RefusedError as error:
@@ -85,6 +92,7 @@ def _namings(inventory: Inventory, ranks: Ranks) -> Iterator[tuple[str, Naming]]
     saved = _trace(inventory, standing)
     _warn_of_extra_state(inventory, saved)
     own = _naming_of(inventory, parts_in(saved, shapes), must_follow=True)
+    _check_no_exchange(own)
     if not ranks.most(len(inventory.having(Role.FROZEN))):
         yield "its state_dict", own
     found = parts_in(_publish(inventory.model, saved), shapes)
@@ -94,6 +102,18 @@ def _namings(inventory: Inventory, ranks: Ranks) -> Iterator[tuple[str, Naming]]
     if not ranks.most(_trained_names(own) != _trained_names(published)):
         yield "its published files", published
     yield from {"its state_dict": own, "its published files": published, "its modules": {}}.items()
+
+
+def _check_no_exchange(naming: Naming) -> None:
+    """Such a model would also fit a run of release 0.2, and take each tensor for another."""
+    as_saved = sorted((part.name, part.shape) for parts in naming.values() for part in parts)
+    if as_saved and as_saved == sorted((each.name, each.shape) for each in naming):
+        places = (f"{x.name!r}: headwater.Place(name={y.name!r})" for x, [y] in naming.items())
+        raise HeadwaterError(
+            "the model's state_dict exchanges the names of some tensors, so two namings would fit "
+            f"the run. Pass places={{{', '.join(places):.2000}}}. In a run that release 0.2 began, "
+            "give each of those a headwater.Place() without a name"
+        )
 
 
 def _trained_names(naming: Naming) -> list[str]:

@@ -247,6 +247,9 @@ class Inventory:
     def is_local(self, name: str, tensor: torch.Tensor | None = None) -> bool:
         return _matches(self._local, name, tensor)
 
+    def is_named_buffer(self, tensor: ModelTensor) -> bool:
+        return any(_matches(self._buffers, x, tensor.found) for x in (tensor.name, *tensor.tied))
+
     def follow(self) -> None:
         """Cheap enough for every step. Pruning and parametrizing take a parameter's name away."""
         is_renamed = any(each.attribute not in each.owner._parameters for each in self._parameters)

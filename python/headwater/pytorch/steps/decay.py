@@ -7,9 +7,8 @@ optimizer's class, or the loop gives it. journal/decay-is-declared.md has the re
 
 import inspect
 import math
-import re
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from functools import partial
 from numbers import Real
 from typing import Any, Literal, NamedTuple
@@ -29,7 +28,6 @@ DecayOption = Formula | Mapping[type, Formula] | None
 Rule = Callable[[Any, Group], Share | Callable[[torch.Tensor], Share]]
 Rounding = Literal["nearest", "unbiased"]
 
-SETTING = re.compile(r"weight_?decay|(^|_)wd$|^_?decay$", re.IGNORECASE)
 CHECK_EVERY_STEPS = 8
 # Of the stated decay. Hubs make the weights grow if steps take less, at their usual gain.
 LEAST_MOVED = 0.75
@@ -73,12 +71,16 @@ KNOWN: dict[str, Rule] = {
         "torch.AdamW torch.Muon torch.Adafactor torch.ASGD": lambda _, group: _decoupled(group),
         "torch.SGD": _of_sgd,
         "torch.Adadelta torch.Adagrad torch.Adamax torch.RMSprop": lambda *_: 0,
+        "torch.LBFGS torch.Rprop torch.SparseAdam": lambda *_: 0,
         "transformers.Adafactor": _of_scaling_adafactor,
         "apex.FusedAdam transformer_engine.FusedAdam": _of_fused_adam,
         "deepspeed.FusedAdam deepspeed.DeepSpeedCPUAdam": _of_fused_adam,
     }.items()
     for name in names.split()
 }
+
+# Those that the Trainer, Megatron and DeepSpeed make. They step from the weights that they find.
+STACKS_PACKAGES = ("apex", "bitsandbytes", "deepspeed", "torchao", "transformer_engine")
 
 # Unless they are fused, these round the decay by itself, so it takes alike from all values.
 DECAYS_APART = {f"torch.{x}" for x in ("Adam", "AdamW", "NAdam", "RAdam", "Muon", "Adafactor")}
@@ -111,20 +113,20 @@ class Formulas:
         if rounding == "unbiased" and not self._stated:
             raise HeadwaterError("rounding= describes the optimizers in decay=; give that too")
 
-    def check(self, optimizer: Optimizer, parts: Iterable[Optimizer] = ()) -> None:
-        """Raises if a step's decay would be unknown. `parts` have stepped inside its steps."""
+    def check(self, optimizer: Optimizer) -> None:
+        """Raises unless it is known what a step's decay takes, and that a step keeps merges."""
         optimizer = stepping(optimizer)
         name, stated = type(optimizer).__name__, self._stated_for(optimizer)
-        if stated is None and not _known_rule(optimizer):
-            for key in (key for each in (optimizer, *parts) for key in _settings_of_decay(each)):
-                raise HeadwaterError(
-                    f"{name} has a setting {key!r}, and Headwater doesn't know its formula. Hubs "
-                    "must be told what share of a parameter each step's weight decay takes: a "
-                    "wrong share can ruin the model. Read the optimizer's step, and give "
-                    f"headwater.join that formula as decay={{{name}: lambda group, parameter: "
-                    '...}. AdamW\'s is group["lr"] * group["weight_decay"]. If the decay is only '
-                    f"added to a gradient that is then normalized, give decay={{{name}: 0}}"
-                )
+        if stated is None and not _known_rule(optimizer) and not _is_known_undecayed(optimizer):
+            raise HeadwaterError(
+                f"Headwater doesn't know the step of {name}, so read it. If it computes the "
+                "weights from its own sums or copies, it would undo the other sites' work, and "
+                "can't be used. Otherwise give headwater.join or HeadwaterCallback "
+                f"decay={{{name}: 0}} if it has no decoupled weight decay. If it has, give the "
+                f"share of a parameter that a step takes, as decay={{{name}: lambda group, "
+                'parameter: ...}. AdamW\'s is group["lr"] * group["weight_decay"]. A wrong share '
+                "can ruin the model"
+            )
         trained = (each for group in optimizer.param_groups for each in group["params"])
         if stated and not self.rounding and any(each.itemsize < 4 for each in trained):
             raise HeadwaterError(
@@ -219,6 +221,10 @@ class Decay:
                 self._sums.setdefault(is_stated and self._is_unbiased, Counter())[index] += share
 
 
+def has_torchs_step(optimizer: Optimizer) -> bool:
+    return _step_of(optimizer).startswith("torch.") and _step_of(optimizer) in KNOWN
+
+
 def stepping(optimizer: Optimizer) -> Optimizer:
     """The one inside ZeroRedundancyOptimizer has the rule."""
     is_zero = any(kind.__name__ == "ZeroRedundancyOptimizer" for kind in type(optimizer).__mro__)
@@ -235,17 +241,9 @@ def _step_of(optimizer: Optimizer) -> str:
     return f"{step.__module__.partition('.')[0]}.{step.__qualname__.partition('.')[0]}"
 
 
-def _settings_of_decay(optimizer: Optimizer) -> Iterator[str]:
-    """Those that may be above zero. A flag only says what kind of decay it is."""
-    for settings in (*optimizer.param_groups, vars(optimizer)):
-        for key, value in settings.items():
-            is_off = value is None or isinstance(value, bool | str)
-            if SETTING.search(str(key)) and not is_off and not _is_zero(value):
-                yield key
-
-
-def _is_zero(value: object) -> bool:
-    return isinstance(value, Real) and value == 0
+def _is_known_undecayed(optimizer: Optimizer) -> bool:
+    has_decay = any(group.get("weight_decay") for group in optimizer.param_groups)
+    return not has_decay and _step_of(optimizer).partition(".")[0] in STACKS_PACKAGES
 
 
 def _checked(share: Share) -> Share:

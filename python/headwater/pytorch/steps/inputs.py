@@ -1,6 +1,6 @@
 """Notes which batch each step was trained on."""
 
-import sys
+import functools
 from typing import Any
 
 import torch
@@ -26,17 +26,13 @@ class Inputs:
         # A wrapper such as Fabric's would pass an assignment on to the model inside it.
         if not isinstance(model, torch.jit.ScriptModule):
             vars(model)["_compiled_call_impl"] = self
+            _spare_replicas()
 
     def close(self) -> None:
         if vars(self._model).get("_compiled_call_impl") is self:
             vars(self._model)["_compiled_call_impl"] = self._compiled
 
     def __call__(self, *given: object, **named: object) -> object:
-        # DataParallel's replicas share the model's attributes, and so this object.
-        if not torch.compiler.is_compiling():
-            caller: Any = sys._getframe(1).f_locals.get("self")
-            if caller is not self._model and getattr(caller, "_is_replica", False):
-                return caller._call_impl(*given, **named)
         self._look(given, named)
         return (self._compiled or self._model._call_impl)(*given, **named)
 
@@ -71,6 +67,21 @@ class Inputs:
         tensors = [each for each in tensors_in(inputs) if _is_readable(each)]
         views = [spread_over(each) for each in tensors[:MOST_TENSORS]]
         self._samples = [view.to(views[0].device, torch.float64, copy=True) for view in views]
+
+
+@functools.cache
+def _spare_replicas(kind: Any = nn.Module) -> None:
+    """DataParallel's replicas get the model's attributes, and would call the model itself."""
+    replicate = kind._replicate_for_data_parallel
+
+    @functools.wraps(replicate)
+    def spared(module: nn.Module) -> Any:
+        replica = replicate(module)
+        if isinstance(vars(replica).get("_compiled_call_impl"), Inputs):
+            del vars(replica)["_compiled_call_impl"]
+        return replica
+
+    kind._replicate_for_data_parallel = spared
 
 
 def _is_readable(tensor: torch.Tensor) -> bool:

@@ -1,13 +1,12 @@
 """Follows every optimizer that steps the model, whenever it was made."""
 
 import functools
-import inspect
 import os
-import traceback
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
+from itertools import takewhile
 from typing import Any, NamedTuple, Protocol
-from weakref import WeakKeyDictionary, WeakSet
+from weakref import WeakKeyDictionary
 
 import torch
 from torch.optim import Optimizer
@@ -20,10 +19,8 @@ from headwater.errors import HeadwaterError
 from headwater.pytorch.model.sampled import plain
 from headwater.pytorch.model.tensors import Inventory, ModelTensor, Role
 from headwater.pytorch.steps.decay import Formulas, Taken
+from headwater.pytorch.steps.nesting import Nesting, uncompiled
 
-HOOKED_STEP = Optimizer.profile_hook_step(Optimizer.step).__code__
-# Before a load, torch's checkpoints and torchtitan's make an optimizer's state by an empty step.
-STATE_MAKERS = ("_init_optim_state", "init_optim_state")
 MOMENT_TYPES = (torch.float64, torch.float32, torch.bfloat16, torch.float16)
 ADAMS = (torch.optim.Adam, torch.optim.AdamW)
 BEGIN_ABOVE_ZERO = (torch.optim.ASGD, torch.optim.LBFGS, torch.optim.NAdam, torch.optim.Rprop)
@@ -73,14 +70,16 @@ class Optimizers:
         self._index = {tensor: at for at, tensor in enumerate(inventory.having(Role.PARAMETER))}
         self._seen: WeakKeyDictionary[Optimizer, _Seen] = WeakKeyDictionary()
         self._order: WeakKeyDictionary[Optimizer, _Seen] = WeakKeyDictionary()
-        self._inner: WeakSet[Optimizer] = WeakSet()  # These step inside another's step.
+        self.nesting = Nesting()
         self._last_stepped = last_stepped
         self._turn = 0
+        self._latest: tuple[_Seen, int] | None = None  # That turn's, and autograd's count after it.
         self._ended_at = 0  # The last turn of the site's last step.
         self._ended: set[int] = set()  # The parameters of a site's step that has just been counted.
         for optimizer in [each for outer in given for each in _innermost(outer)]:
             if self._look_at(optimizer).steps_model:
                 self._order[optimizer] = self._seen[optimizer]
+                self.nesting.guard(optimizer)
         if not self._order and given:
             raise HeadwaterError(
                 "the optimizer holds none of this model's parameters; make it from "
@@ -98,6 +97,8 @@ class Optimizers:
 
     def after_scaled_step(self, turn_before: int, had_all: bool = True) -> None:
         """Unless the scaler had all of the optimizers, others may yet train its batches."""
+        if had_all:  # Any of them may have been skipped, but their iteration is over.
+            self._latest = None
         if self._turn == turn_before and (follower := _listeners.get(self)):
             follower.after_skipped_step(had_all)
 
@@ -109,25 +110,11 @@ class Optimizers:
         _listeners.pop(self, None)
 
     def concerns(self, optimizer: Optimizer) -> bool:
-        """A step inside another, as when a class calls its parent's, is a part of that one."""
-        if not self._look_at(optimizer).steps_model:
-            return False
-        stepping = []
-        for frame, _ in traceback.walk_stack(inspect.currentframe()):
-            if frame.f_code.co_name in STATE_MAKERS:
-                return False
-            if frame.f_code is HOOKED_STEP:
-                stepping.append(frame.f_locals["self"])
-        if sum(self._look_at(each).steps_model for each in stepping) <= 1:
-            return True
-        self._inner.add(optimizer)
-        return False
+        return self._look_at(optimizer).steps_model
 
     def check_decay(self, optimizer: Optimizer) -> None:
-        """Comes before each step. Parts show only in the first, which is never sent alone."""
-        own = set(self._seen[optimizer].parameters)
-        parts = [each for each in self._inner if not own.isdisjoint(self._seen[each].parameters)]
-        self.formulas.check(optimizer, parts)
+        """Comes before each step."""
+        self.formulas.check(optimizer)
         for group in optimizer.param_groups:
             narrow = (each for each in group["params"] if each.itemsize < 4)
             held = (tensor for each in narrow for tensor in self._inventory.within(each))
@@ -135,9 +122,23 @@ class Optimizers:
             if shared := next((x for x in held if x in self._index and x.found.itemsize < 4), None):
                 self.formulas.check_rounding(optimizer, group, shared.name)
 
+    def check_iteration(self, optimizer: Optimizer, is_step_open: bool) -> None:
+        """Comes before a step outside a block, which may be counted with the one before it."""
+        seen, before = self._seen[optimizer], self._before_a_pass()
+        earlier = takewhile(lambda each: each is not seen, self._order.values())
+        if not any(each is before for each in earlier):
+            return
+        trained = (self._index.get(tensor) for held in seen.tensors for tensor in held)
+        if is_step_open or self._ended.isdisjoint(trained):
+            raise HeadwaterError(
+                "a forward pass came between the steps of two optimizers. They may be one "
+                "iteration, as in a GAN, or two, as with an optimizer for each task. Put each "
+                "iteration's steps in one block: `with site.training():`"
+            )
+
     def involved_in(self, optimizer: Optimizer) -> list[object]:
         """All that may hold state for its step."""
-        return [optimizer, *self._given, *self._inner]
+        return [optimizer, *self._given, *self.nesting.inner]
 
     def take_turn(self, optimizer: Optimizer, trained: set[int]) -> Turn:
         """A site's step is over when no optimizer is due that comes later in the order.
@@ -153,10 +154,13 @@ class Optimizers:
         order = list(self._order.values())
         place = next(at for at, each in enumerate(order) if each is seen)
         is_due = any(each.last_turn >= seen.last_turn for each in order[place + 1 :])
-        repeats = seen.last_turn > self._ended_at
+        before = self._before_a_pass()
+        passed = [seen, *(each for each in order[place + 1 :] if each is before)]
+        repeats = any(each.last_turn > self._ended_at for each in passed)
         follows = any(each.last_turn == self._turn for each in order[:place])
         is_back = follows and bool(self._ended) and self._ended.isdisjoint(trained)
         ends = not (is_due or is_back)
+        self._latest = seen, _operations_recorded()
         self._ended = trained if ends else self._ended | trained if is_back else set()
         if ends or is_back:
             self._ended_at = self._turn + 1
@@ -219,7 +223,7 @@ class Optimizers:
         """
         states = [
             (optimizer, parameter, state)
-            for optimizer in {*self._order, *self._inner}
+            for optimizer in {*self._order, *self.nesting.inner}
             for parameter, state in optimizer.state.items()
         ]
         ruined = [_is_ruined(parameter, state) for _, parameter, state in states]
@@ -229,6 +233,13 @@ class Optimizers:
             if is_ruined or (is_any_ruined and type(optimizer) in ADAMS):
                 _begin_anew(optimizer, state)
         return bool(is_any_ruined)
+
+    def _before_a_pass(self) -> _Seen | None:
+        """The last to step, if a forward pass has come since. A backward pass may recompute one."""
+        if not self._latest or torch._C._current_graph_task_id() != -1:
+            return None
+        seen, operations = self._latest
+        return seen if operations != _operations_recorded() else None
 
     def _look_at(self, optimizer: Optimizer) -> _Seen:
         seen = self._seen.setdefault(optimizer, _Seen())
@@ -244,14 +255,13 @@ class Optimizers:
 
 _listeners: dict[Optimizers, Follower] = {}
 os.register_at_fork(after_in_child=_listeners.clear)  # A child has none of the library's threads.
-_uncompiled: Callable[..., Any] = torch.compiler.disable
 
 
 @functools.cache
 def _hook_all_optimizers() -> None:
     """Once for the process, since torch's hooks may not change while another thread runs them."""
-    register_optimizer_step_pre_hook(_uncompiled(_before_step))
-    register_optimizer_step_post_hook(_uncompiled(_after_step))
+    register_optimizer_step_pre_hook(uncompiled(_before_step))
+    register_optimizer_step_post_hook(uncompiled(_after_step))
 
 
 def concerned_by(optimizer: Optimizer) -> list[Optimizers]:
@@ -259,13 +269,13 @@ def concerned_by(optimizer: Optimizer) -> list[Optimizers]:
     return [each for each in _listeners.copy() if any(map(each.concerns, parts))]
 
 
-def _followers_of(optimizer: Optimizer) -> list[Follower]:
-    return [follower for each, follower in _listeners.copy().items() if each.concerns(optimizer)]
+def _concerned(optimizer: Optimizer) -> list[Optimizers]:
+    return [each for each in _listeners.copy() if each.concerns(optimizer)]
 
 
 def _before_step(optimizer: Optimizer, given: Any, named: Any) -> tuple[Any, Any] | None:
     """A closure makes the step's passes, so the library's work may go on until it returns."""
-    concerned = [each for each in _listeners.copy() if each.concerns(optimizer)]
+    concerned = [each for each in _concerned(optimizer) if each.nesting.enter(optimizer, named)]
     followers = [_listeners[each] for each in concerned if each in _listeners]
     for follower in followers:
         follower.before_step(optimizer)
@@ -280,7 +290,7 @@ def _before_step(optimizer: Optimizer, given: Any, named: Any) -> tuple[Any, Any
         announce()
         return None
 
-    @_uncompiled
+    @uncompiled
     def mark(is_in_closure: bool) -> None:
         for each in concerned:
             each.is_in_closure = is_in_closure
@@ -294,15 +304,21 @@ def _before_step(optimizer: Optimizer, given: Any, named: Any) -> tuple[Any, Any
             mark(False)
         return then(result)
 
-    then = _uncompiled(announce)
+    then = uncompiled(announce)
     if "closure" in named:
         return given, named | {"closure": wrapped}
     return (given[0], wrapped, *given[2:]), named
 
 
 def _after_step(optimizer: Optimizer, *_: object) -> None:
-    for follower in _followers_of(optimizer):
-        follower.after_step(optimizer)
+    for each in _concerned(optimizer):
+        if each.nesting.leave(optimizer) and (follower := _listeners.get(each)):
+            follower.after_step(optimizer)
+
+
+def _operations_recorded() -> int:
+    """By autograd, in this thread."""
+    return torch._C._autograd._get_sequence_nr()
 
 
 def _is_quantized(state: dict[str, Any]) -> bool:

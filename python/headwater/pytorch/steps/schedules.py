@@ -17,12 +17,12 @@ from torch.optim.lr_scheduler import (
     SequentialLR,
 )
 
-from headwater.clock import Lead
+from headwater.clock import Note
 from headwater.errors import HeadwaterError
 
 SCHEDULED_KEYS = ("lr", "momentum", "betas")
 PHASE_KEYS = (*SCHEDULED_KEYS, "initial_lr", "max_lr", "min_lr", "weight_decay", "eps")
-LEAD_KEY = "headwater_lead"  # A scheduler's state_dict has all of its attributes.
+NOTE_KEY = "headwater_lead"  # A scheduler's state_dict has all of its attributes.
 
 Values = dict[str, Any]
 State = list[tuple[Values, Values]]  # Places, each with the values that it had.
@@ -49,16 +49,16 @@ class Schedulers:
         return max((_count(each) // stride for each, stride in self._each), default=0)
 
     @property
-    def noted(self) -> Lead | None:
-        notes = (vars(each).get(LEAD_KEY) for each, _ in self._each)
-        return next((Lead(*note) for note in notes if note), None)
+    def noted(self) -> Note | None:
+        notes = (vars(each).get(NOTE_KEY) for each, _ in self._each)
+        return next((Note(*note) for note in notes if note), None)
 
-    def note(self, lead: Lead) -> None:
-        if (earlier := self.noted) and lead.ahead == earlier.ahead:
+    def note(self, note: Note) -> None:
+        if earlier := self.noted:
             # A run from a backup may count as many rewinds as the old run came to.
-            self._run_went_back |= lead.rewinds != earlier.rewinds or lead.run < earlier.run
+            self._run_went_back |= note.rewinds != earlier.rewinds or note.run < earlier.run
         for each, _ in self._each:
-            vars(each)[LEAD_KEY] = tuple(lead)  # torch.load takes no class of ours.
+            vars(each)[NOTE_KEY] = tuple(note)  # torch.load takes no class of ours.
 
     def move_to(self, step: int) -> None:
         """A scheduler can't step backwards, so one that is ahead gets its earlier state back."""
@@ -149,10 +149,11 @@ class Schedulers:
 
     def _changes_by_loop(self) -> State:
         """What the loop has set since the last call, without the schedulers' step."""
-        if self.step != self._undo_step + 1 or not self._is_worth_a_trial():
+        if self.step != self._undo_step + 1:
             return []
         left = _settings_of(group for group, _ in self._undo_groups)
         (own, alone), (_, again) = self._try_from(self._undo_groups), self._try_from(left)
+        self._check_repeatable(alone)
         rows = zip(self._undo_groups, left, alone, again, strict=True)
         changes = [(row[0][0], _changes(*(values for _, values in row))) for row in rows]
         for (place, earlier), (_, tried) in zip(self._undo, own, strict=True):
@@ -160,15 +161,14 @@ class Schedulers:
             changes.append((place, {key: place[key] for key in untouched}))  # Such as base_lrs.
         return changes
 
-    def _is_worth_a_trial(self) -> bool:
-        """Only torch's own have a state that is known whole. Another gets one if a change shows."""
-        if all(type(part).__module__.startswith("torch.") for part in self._all_parts()):
-            return True
-        return any(
-            list(map(float, each._last_lr)) != _rates_of([each])
-            for each, _ in self._each
-            if hasattr(each, "_last_lr")
-        )
+    def _check_repeatable(self, first: State) -> None:
+        """Only torch's own have a state that is known whole. Another must show that it has."""
+        others = [x for x in self._all_parts() if not type(x).__module__.startswith("torch.")]
+        if others and _rates_in(first) != _rates_in(self._try_from(self._undo_groups)[1]):
+            raise HeadwaterError(
+                f"{type(others[0]).__name__} gives another rate when it repeats a step, as it must "
+                "on a fast site. Use step = site.catch_up() without it, and set the rate from that"
+            )
 
     def _try_from(self, settings: State) -> tuple[State, State]:
         """Makes the schedulers' last step once more, and leaves all as it was."""
@@ -195,10 +195,10 @@ class Computed(ABC):
 
     def __init__(self, scheduler: Any) -> None:
         self.key = scheduler
-        self.noted: Lead | None = None  # Only the site's state saves it.
+        self.noted: Note | None = None  # Only the site's state saves it.
 
-    def note(self, lead: Lead) -> None:
-        self.noted = lead
+    def note(self, note: Note) -> None:
+        self.noted = note
 
     def start_again(self) -> None:
         self.move_to(0)
@@ -380,6 +380,10 @@ def _groups_of(parts: list[Any]) -> list[Values]:
 
 def _rates_of(parts: list[Any]) -> list[float]:
     return [float(group.get("lr") or 0) for group in _groups_of(parts)]
+
+
+def _rates_in(settings: State) -> list[float]:
+    return [float(values.get("lr") or 0) for _, values in settings]
 
 
 def _count(scheduler: Any) -> int:
