@@ -74,6 +74,24 @@ A new Adam's first steps are four times their usual size. [A warm-up of the rate
 The site now scales step n by 1 - beta1^n against its copy, until that is within 1% of the whole, and scales the reported weight decay alike. That is the same step, with any kind of optimizer that has `betas`.
 Seeding the second moment with the first gradient would need no pass over the weights. But a value whose first gradient is tiny would then get steps of up to 30 times the usual size (calculated).
 
+## Cost
+
+On a CPU, with 100 tensors, one thread and a hub on the same machine. The figures are the training thread's CPU time in ms, as medians of 20 to 40 steps.
+Old and new ran in turns, three times each, on 32 cores at a load of 70 to 280. So the whole step is noisy, and its worst pair was 8% of 0.4 s.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| The look before a step, 10M fp32 values | 1.0, 1.4, 0.9 | 12.2, 12.4, 16.0 |
+| A whole step of SGD, 10M fp32 values | 30.7, 20.7, 27.1 | 29.5, 39.1, 59.4 |
+| The same in bf16 | 27.2, 17.4, 25.2 | 33.7, 36.2, 40.7 |
+| The same with 10,000 values | 7.6, 6.9, 7.3 | 6.5, 9.7, 9.1 |
+| 10M fp32 values, with a mask on each tensor | 146, 157, 160 | 66, 63, 120 |
+
+The comparison adds 11 to 15 ms, which is 2.8% to 3.8% of a 0.4 s step. It is a `memcmp`, and takes about as long as the copy after the step.
+The first form measured edits in the same C++ loop, value by value, and a masked step took 133 to 175 ms. `torch.dist` halved that.
+
+A block in which no optimizer steps is compared at both ends, and Lightning's step is compared once. Nothing was measured on a GPU. Inductor's kernels for a CPU gave the plain pass's bits in fp32, bf16 and mixed types.
+
 ## True limits
 
 **An undeclared edit stops the job.** A clip and a pruning can write the very same bytes at the same point of the loop. One must be sent and the other must not, so no rule on what the site sees is right for both. The cost is one line, and a stop with no damage if it is missing.

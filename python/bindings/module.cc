@@ -51,9 +51,9 @@ TensorKind KindNamed(const std::string& name) {
   return static_cast<TensorKind>(std::ranges::find(kKinds, name) - kKinds.begin());
 }
 
-std::tuple<int, std::uint64_t, double> CompareBytes(const Array& live, const Array& kept,
-                                                    const std::string& type, float margin,
-                                                    bool may_shrink) {
+std::tuple<int, std::uint64_t> CompareBytes(const Array& live, const Array& kept,
+                                            const std::string& type, float margin,
+                                            bool may_shrink) {
   if (live.nbytes() != kept.nbytes()) {
     Raise({ErrorCode::kInvalid, "a parameter was resized after joining"});
   }
@@ -62,7 +62,7 @@ std::tuple<int, std::uint64_t, double> CompareBytes(const Array& live, const Arr
   };
   const GilRelease release;
   const Difference found = Compare(TypeNamed(type), bytes(live), bytes(kept), {margin, may_shrink});
-  return {static_cast<int>(found.most), found.moved, found.squares};
+  return {static_cast<int>(found.most), found.moved};
 }
 
 class PythonSite {

@@ -19,7 +19,6 @@ enum class Move : std::uint8_t { kNone, kShrank, kGrew, kFar };
 struct Difference {
   Move most = Move::kNone;
   std::uint64_t moved = 0;  // Values.
-  double squares = 0;       // Of every value's change.
 };
 
 struct Leeway {

@@ -161,7 +161,7 @@ class Edits(Gauge):
         """Hubs must allow for a declared edit, so its size can't wait for a later step."""
         if edited:
             self.readings.catch_up()
-            self._edit_norm += self._memory.distance(edited)
+            self._edit_norm += self._memory.distance({*edited})
 
     def take_edit_norm(self) -> float:
         """The sum of the norms of the declared edits since the last call, in this rank's share."""
@@ -284,7 +284,7 @@ class Edits(Gauge):
         self.readings.read(self._differs_from(before), use)
 
     def _differs_from(self, before: torch.Tensor) -> torch.Tensor:
-        return self._gathered.view(torch.int64) != before.view(torch.int64)
+        return (self._gathered != before) & ~(self._gathered.isnan() & before.isnan())
 
     def _count_writes(self) -> list[int]:
         return [each.found._version for each in self.parameters]

@@ -58,10 +58,10 @@ class Slot:
     def pull(self) -> None:
         self.kept.copy_(self.holding.read())
 
-    def compare(self, may_shrink: bool = False) -> tuple[int, int, float]:
+    def compare(self, may_shrink: bool) -> tuple[int, int]:
         """Of a parameter on the host: Difference of src/client/site/difference.h."""
         if not len(self.kept):
-            return Move.NONE, 0, 0
+            return Move.NONE, 0
         live, kept = flat_of(self.holding.read().contiguous()), self.kept
         given = self.holding.tensor.sent_type[1], MARGINS[kept.dtype], may_shrink
         return _native.compare(live.view(torch.uint8), kept.view(torch.uint8), *given)
@@ -173,14 +173,10 @@ class Memory:
 
     def distance(self, tensors: Tensors) -> float:
         """Of this rank's share of them from the copy. It waits for a device."""
-        if self.on_device:
-            with self._in_order():
-                pairs = self._copies_of(tensors)
-                norms = [torch.dist(each.read().float(), kept.float()) for each, kept in pairs]
-                norm = float(torch.stack(norms).norm()) if norms else 0
-        else:
-            slots = (each for each in self._parameter_slots() if each.holding.tensor in tensors)
-            norm = math.sqrt(sum(each.compare()[2] for each in slots))
+        with self._in_order():
+            pairs = self._copies_of(tensors)
+            norms = [torch.dist(x.read().to(kept).float(), kept.float()) for x, kept in pairs]
+            norm = float(torch.stack(norms).norm()) if norms else 0
         return norm if math.isfinite(norm) else 0
 
     def scale_changes(self, factors: Mapping[ModelTensor, float]) -> None:
@@ -210,7 +206,7 @@ class Memory:
         most, moved, index = 0, 0, 0
         for at, slot in enumerate(self.slots):
             if not (slot.is_buffer or slot.holding.tensor in free):
-                move, count, _ = slot.compare(may_shrink=slot.holding.tensor in tables)
+                move, count = slot.compare(may_shrink=slot.holding.tensor in tables)
                 most, index = max((most, index), (move, at), key=lambda each: each[0])
                 moved += count
         return torch.tensor([most, moved, index], device="cpu")
