@@ -36,6 +36,7 @@ Once the run has made twice the steps with no rise, the line ends and the ceilin
 
 The simulator's sites set their rate by the versions, and our first check stopped one in 10 of 16 seeds. Their rate stands still while they make steps, so the line ended early, and then the rate leapt.
 The line now ends only by the versions' steps, and a rate may leap as far as those have.
+That still stopped one in 10 of 35 seeds, since a verdict can tell the library of a version many steps before the loop gets its model. So a leap is measured from the model's step.
 
 Sites may have 4 times the ceiling. That covers rates that are scaled with the batch, and the lag of the ledger. In the earlier trial, a site at 4 times the rate did no harm. A declared ceiling is exact.
 A site is compared at `join` by its peak, so that a wrong one fails in its first second, and not halfway through a warm-up.

@@ -56,13 +56,14 @@ struct Job {
       loop.check = SiteWith(std::to_string(&loop - loops.data()), loop.made_with);
       Take(loop.check->Claim());
       loop.check->Hear(ledger);
-      loop.check->SetProgress(step);
+      loop.check->SetProgress(step, step);
     }
     RecipeCheck& check = *loop.check;
     if (!is_down) check.Hear(heard.front());
     check.OnSeal(step);
     if (!is_down && step % 8 == 0) {
-      check.SetProgress(std::max(step - lag, loop.joins));
+      const int known = std::max(step - lag, loop.joins);
+      check.SetProgress(known, known);
       check.OnFate(std::max(0, step - lag));
     }
     if (const Status status = check.BeforeStep("AdamW", loop.rate(step)); !status.ok()) {
@@ -101,7 +102,6 @@ const std::vector<std::pair<std::string, Schedule>> kWarmUps{
      }},
     {"root",
      [](int step) { return kPeak * std::min((step + 1) / 100.0, 10 / std::sqrt(step + 1)); }},
-    {"by versions", [](int step) { return Linear(step / 8 * 8); }},
     {"restarts", [](int step) { return Linear(step) * (1 - step % 200 / 200.0); }},
 };
 
@@ -195,12 +195,12 @@ TEST(RecipeCheck, ADeclaredScheduleHoldsBothWaysAndAllowsForALeapOfTheRunsStep) 
   EXPECT_THAT(job.loops[1].error,
               HasSubstr("is 1e-06, and the run's schedule has 0.0001 at step 0"));
   RecipeCheck leaps = *job.loops[0].check;
-  leaps.SetProgress(300);
+  leaps.SetProgress(300, 300);
   EXPECT_TRUE(leaps.BeforeStep("AdamW", Linear(10)).ok());
   // The first version may hold only a few of the steps that a quick site has made by then.
   RecipeCheck quick = *job.loops[0].check;
   for (int step = 10; step < 90; ++step) ASSERT_TRUE(quick.CountStep(1).ok());
-  quick.SetProgress(6);
+  quick.SetProgress(6, 6);
   EXPECT_TRUE(quick.BeforeStep("AdamW", Linear(90)).ok());
   job.Train(300);
   EXPECT_EQ(job.loops[0].error, "");

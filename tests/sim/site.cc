@@ -251,7 +251,11 @@ void SimSite::KeepToRecipe(Rank& rank) {
   World::Require(recipe.run().largest_step() == 1, "a site has a model, and not the run's recipe");
   const double rate = kPeakRate * std::min(1.0, (session.progress().steps + 1) / kWarmUpSteps);
   const Status allowed = recipe.BeforeStep("SGD", rate);
-  if (!allowed.ok()) world_.Trace(0, "== site " + name_ + ": " + allowed.error().message);
+  if (!allowed.ok()) {
+    world_.Trace(
+        0, fmt::format("== site {} had rate {:.3g} at step {:.1f}, by the recipe {}", name_, rate,
+                       session.progress().steps, recipe.run().ShortDebugString()));
+  }
   World::Require(allowed.ok(), "the recipe stopped a sound site");
   proto::Allowance& allowance = rank.work.allowance;
   allowance.set_steps(allowance.steps() + *recipe.CountStep(step_tokens_));

@@ -27,11 +27,12 @@ Result<double> UsualStep() {
 
 }  // namespace
 
-Result<RecipeCheck> OwnRecipe(const SiteOptions& options, const proto::Recipe* loop) {
+Result<RecipeCheck> OwnRecipe(const SiteOptions& options, const std::string& region,
+                              const proto::Recipe* loop) {
   const Result<double> usual = UsualStep();
   HW_TRY(usual);
   proto::Recipe own;
-  own.set_author(options.name);
+  own.set_author(region + "/" + options.name);
   own.set_largest_step(options.largest_step);
   HW_TRY(CheckRecipe(own));
   RecipeCheck check(std::move(own), loop != nullptr, *usual);

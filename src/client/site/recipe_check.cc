@@ -60,10 +60,10 @@ void RecipeCheck::Hear(const Recipe& run) {
   has_news_ = may_change_ = true;
 }
 
-void RecipeCheck::SetProgress(double steps) {
-  if (steps == progress_) return;
-  if (steps_ > 0) last_leap_ = std::abs(steps - progress_);
-  progress_ = steps;
+void RecipeCheck::SetProgress(double held, double newest) {
+  if (steps_ > 0 && held != progress_) last_leap_ = std::abs(held - progress_);
+  progress_ = held;
+  newest_ = newest;
 }
 
 void RecipeCheck::OnFate(std::uint64_t last_update) {
@@ -72,7 +72,7 @@ void RecipeCheck::OnFate(std::uint64_t last_update) {
   sealed_.erase(sealed_.begin(), end);
 }
 
-double RecipeCheck::Now() const { return progress_ + static_cast<double>(steps_ - judged_); }
+double RecipeCheck::Now() const { return newest_ + static_cast<double>(steps_ - judged_); }
 
 Status RecipeCheck::State(const Recipe& more) {
   HW_TRY(CheckRecipe(more));
@@ -182,7 +182,7 @@ double RecipeCheck::HighestRate(const Ceiling& own, const Ceiling& runs) const {
       (course.steps < kFirstSteps && course.reached == course.first && course.first >= own.rate());
   // A loop's rate may follow its own steps, or the versions, which leap.
   const double growth =
-      std::max(Growth(course.last_at, now), Growth(course.seen_progress, progress_));
+      std::max(Growth(course.last_at, now), Growth(course.seen_progress, newest_));
   double warm = may_begin ? INFINITY : course.reached * growth;
   // It is the first site with this optimizer, as far as it has heard.
   const bool is_first = own_.author() == run_.author() || !RunsCeiling(own);
@@ -253,7 +253,7 @@ Result<double> RecipeCheck::CountStep(std::uint64_t tokens) {
 // Any site that keeps to the first one's warm-up goes on with it, if that site is overdue.
 bool RecipeCheck::Leads(const Ceiling& runs, const Course& course) const {
   if (own_.author() == run_.author()) return true;
-  if (!runs.has_rising() || course.seen_progress <= OverdueAt(runs) + kStepsOff) return false;
+  if (!runs.has_rising() || course.last_at <= OverdueAt(runs) + kStepsOff) return false;
   const double line = runs.rising().rate() * Growth(runs.rising().step(), course.last_at);
   return !HasLine(runs) || course.reached <= kOverFirstSite * line;
 }

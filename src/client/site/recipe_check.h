@@ -22,8 +22,9 @@ class RecipeCheck {
 
   // A hub with an old disk may have an older one, which changes nothing.
   void Hear(const proto::Recipe& run);
-  // The run's steps, by the newest version that the site has heard of.
-  void SetProgress(double steps);
+  // The run's steps by the site's model, and by the newest version that it has heard of. A loop may
+  // follow either.
+  void SetProgress(double held, double newest);
   // The steps so far are in this update or in none.
   void OnSeal(std::uint64_t update) { sealed_[update] = steps_; }
   void OnFate(std::uint64_t last_update);
@@ -88,7 +89,8 @@ class RecipeCheck {
   std::optional<Status> checked_;  // What Check gave, if nothing has changed since.
 
   std::uint64_t steps_ = 0;
-  double progress_ = 0;
+  double progress_ = 0;  // These two are as in SetProgress.
+  double newest_ = 0;
   double last_leap_ = 0;                           // Of the progress.
   std::uint64_t judged_ = 0;                       // Of its steps.
   std::map<std::uint64_t, std::uint64_t> sealed_;  // Its steps, up to each update with no fate.

@@ -157,7 +157,7 @@ Status Session::CheckModel(const proto::Model& model) const {
 
 std::uint64_t Session::OnModel(const proto::Model& model) {
   held_ = model.label();
-  recipe_.SetProgress(newest_progress().steps);
+  recipe_.SetProgress(progress().steps, newest_progress().steps);
   newest_ = FromProto(model.label().version());
   settled_ = std::max({settled_, abandoned_, model.settled_update()});
   return settled_;
@@ -280,7 +280,7 @@ std::vector<Fates::News> Session::TakeNews() {
     const auto* fate = std::get_if<Fate>(&each);
     if (fate == nullptr) continue;
     stock_.OnFate(fate->first_update, fate->last_update, fate->verdict == Verdict::kApplied);
-    recipe_.SetProgress(newest_progress().steps);
+    recipe_.SetProgress(progress().steps, newest_progress().steps);
     recipe_.OnFate(fate->last_update);
   }
   return news;

@@ -530,7 +530,7 @@ Result<std::unique_ptr<TrainingSite>> Dial(SiteOptions options, std::vector<Tens
   if (!addresses.ok()) return addresses.error();
 
   if (options.name.empty()) options.name = tls->identity().name;
-  Result<RecipeCheck> recipe = OwnRecipe(options, loop);
+  Result<RecipeCheck> recipe = OwnRecipe(options, tls->identity().region, loop);
   HW_TRY(recipe);
 
   std::unique_ptr<Arithmetic> arithmetic =

@@ -145,6 +145,24 @@ def test_no_update_is_refused_when_the_gradients_leap(run, make):
     assert all_work_counts(loop)
 
 
+def test_adafactors_steps_may_grow_with_weights_that_came_from_the_run(run):
+    def make(model):
+        nn.init.normal_(model[0].weight, std=30)
+        return torch.optim.Adafactor(model.parameters())
+
+    loops = [Loop(run, make), Loop(run, lambda model: torch.optim.Adafactor(model.parameters()))]
+    train(30, *loops)
+    assert all_work_counts(*loops)
+
+
+def test_a_site_of_the_first_ones_name_in_another_region_is_not_the_first(run):
+    first = Loop(run, name="one")
+    with pytest.raises(RefusedError, match="highest is"):
+        Loop(run, rate=lambda _: 100 * PEAK, region="south", name="one").step()
+    assert recipe_of(run)["first_site"] == "north/one"
+    first.step()
+
+
 def test_a_site_in_bf16_at_a_tiny_rate_is_not_refused_for_its_rounding(run):
     wide = Loop(run, lambda model: AdamW(model.parameters(), 1e-6))
     narrow = Loop(run, lambda model: AdamW(model.bfloat16().parameters(), 1e-6))

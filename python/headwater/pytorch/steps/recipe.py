@@ -16,14 +16,13 @@ from torch.optim import Optimizer
 
 from headwater import _native
 from headwater.pytorch.devices.readings import Readings
+from headwater.pytorch.model.sampled import plain
 from headwater.pytorch.ranks import Ranks
 from headwater.pytorch.steps.decay import Group, stepping
 
 # These divide by the gradient's size, so their steps follow from their rates.
 ADAMS = re.compile(r"(Fused|Paged|Sparse|DeepSpeedCPU|Stable|N|R)?Adam(W|ax)?(\d+bit|Fp8)?")
-WITHIN_THE_RATE = re.compile(
-    r"(Paged|Fused)?(Lion|AdEMAMix)(\d+bit)?|\w*Muon\w*|SOAP|Ada(grad|factor)"
-)
+WITHIN_THE_RATE = re.compile(r"(Paged|Fused)?(Lion|AdEMAMix)(\d+bit)?|\w*Muon\w*|SOAP|Adagrad")
 SETTINGS = ("betas", "eps", "momentum", "weight_decay")
 PEAKS = ("max_lr", "initial_lr", "lr")
 LARGEST_RELATIVE_RATE = 0.01  # Of an Adafactor that picks its own.
@@ -61,6 +60,7 @@ class Recipe:
         """On every rank, before the site joins. Stages of a pipeline may have different rates."""
         self._native, self._stated, self._readings = native, stated, readings
         self._groups: WeakKeyDictionary[Optimizer, int] = WeakKeyDictionary()
+        self._steps: WeakKeyDictionary[Optimizer, int] = WeakKeyDictionary()
         self._settings: WeakKeyDictionary[Optimizer, list[object]] = WeakKeyDictionary()
         self._late_rates: WeakKeyDictionary[Optimizer, float] = WeakKeyDictionary()
         self._alike: dict[str, WeakKeyDictionary[Optimizer, None]] = {}
@@ -76,7 +76,9 @@ class Recipe:
         """Raises if the run doesn't allow the step. The loop may mend that, and step again."""
         name, peaks = _name_of(optimizer), self._new_peaks(optimizer)
         settings = [_plain(group.get(key)) for group in optimizer.param_groups for key in SETTINGS]
-        if peaks or settings != self._settings.get(optimizer):
+        steps = self._steps[optimizer] = self._steps.get(optimizer, 0) + 1
+        # Some optimizers' steps grow with the weights, which joining has replaced.
+        if peaks or settings != self._settings.get(optimizer) or steps.bit_count() == 1:
             self._settings[optimizer] = settings
             peaks = peaks or [Peak(name, 0, _step_per_rate(optimizer))]
             self._native.state_recipe(peaks, self._settings_of(name))
@@ -135,7 +137,10 @@ def _peak_of(optimizer: Optimizer, group: Group) -> float:
     """
     rates = [_rate_in(group), *(group.get(key) for key in PEAKS)]
     inner = stepping(optimizer)
-    made_with, usual = inner.defaults.get("lr"), inspect.signature(type(inner)).parameters.get("lr")
+    made_with, usual = (
+        getattr(inner, "defaults", {}).get("lr"),
+        inspect.signature(type(inner)).parameters.get("lr"),
+    )
     if "initial_lr" not in group and not (usual and _plain(made_with) == usual.default):
         rates.append(made_with)
     found = [float(each) for each in rates if isinstance(each, Real | torch.Tensor)]
@@ -151,6 +156,8 @@ def _step_per_rate(optimizer: Optimizer) -> float:
             return max(map(_of_adam, optimizer.param_groups), default=1)
         if name == "RMSprop":
             return max(map(_of_rmsprop, optimizer.param_groups), default=1)
+        if name == "Adafactor":
+            return max(map(_of_adafactor, optimizer.param_groups), default=1)
         if WITHIN_THE_RATE.fullmatch(name):
             return 1
     return 0
@@ -165,7 +172,16 @@ def _of_adam(group: Group) -> float:
 
 
 def _of_rmsprop(group: Group) -> float:
-    return float(1 / math.sqrt(1 - group["alpha"]) / (1 - group["momentum"]))
+    return float(1 / math.sqrt(1 - group.get("alpha", 0.99)) / (1 - group.get("momentum", 0)))
+
+
+def _of_adafactor(group: Group) -> float:
+    """It multiplies its rate by each tensor's size, which is over 10 for some embeddings."""
+    scaled = group["params"] if group.get("scale_parameter", True) else ()
+    held = [each for each in map(plain, scaled) if each.numel()]
+    sizes = [float(each.float().norm()) / math.sqrt(each.numel()) for each in held]
+    clipped_to = group.get("d") or group.get("clip_threshold") or 1
+    return float(clipped_to * max([1, *filter(math.isfinite, sizes)]))
 
 
 def _plain(value: object) -> Any:
