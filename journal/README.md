@@ -36,6 +36,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [echo](echo.md) | Following steps boldly while work is noise, and slower feedback in the codec |
 | [ringing](ringing.md) | Why sites with momentum oscillated, and the cure |
 | [rule-safety](rule-safety.md) | The default rule on other models, optimizers and rates |
+| [noise-that-grows](noise-that-grows.md) | The codec's noise under a user's rule, decay as a factor, and closing on the regions' models |
 | [residuals](residuals.md) | What went once the codecs held back only noise, and what thin links get in place of few bits |
 | [muon](muon.md) | The gap to tuned AdamW and Muon on a real vocabulary, and the embedding's rate |
 | [mixtures](mixtures.md) | Mixtures of experts, with a router's bias at each site |

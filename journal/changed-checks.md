@@ -617,7 +617,7 @@ A second reader read every change to a test since 3180de6e. These were not recor
 
 | Check | Change | Reading |
 |---|---|---|
-| UBSan on `block_codec.cc` | It has no checks of null, object size and pointer overflow, and is now optimized. ASan stays | Weaker. In return, the test of a burst of models keeps its time limit |
+| UBSan on `block_codec.cc` | It has no checks of null, object size and pointer overflow, and is now optimized. ASan stays | Weaker. In return, the test of a burst of models keeps its time limit. The codec's own tests have since got the three checks back |
 | `Shifts`' check of one model | It waits until each rank has the bits, where it [read them at once](unsteady-tests.md#three-runs-of-one-commit) | The same bits, with looser timing. Accepted |
 | Two tests that remove a region with no hub up | They pass `--has-no-vote`, which the command now needs | As strict |
 | The removal of a first voter with no hub up | It is still refused, now as "can't tell". With `--has-no-vote` it goes through | Follows the fix. The test names the new words |

@@ -33,6 +33,7 @@ RuleSettings SettingsOf(const nlohmann::json& json) {
   take("white", settings.panel.white);
   take("agreed", settings.panel.agreed);
   if (json.contains("outer_rate")) settings.hub.outer_rate = json["outer_rate"];
+  if (json.contains("outer_momentum")) settings.hub.outer_momentum = json["outer_momentum"];
   if (json.contains("cut_discount")) settings.cut_discount = json["cut_discount"];
   if (json.value("adaptive_beat", false)) settings.hub.beat = BeatKind::kAdaptive;
   return settings;
@@ -63,7 +64,7 @@ void MakeRegionsStep(Hubs& hubs, std::size_t region, const float* updates, float
       AddScaled(regional, decay, work);
       AddToSums(work, weight, sums);
     }
-    MakeStep(hubs.settings.panel, panel, sums);
+    if (hubs.settings.hub.whitens()) MakeStep(hubs.settings.panel, panel, sums);
     if (hubs.factors[panel.tensor] != 1) Scale(hubs.factors[panel.tensor], step);
     AddScaled(regional, -decay / hubs.rule.gain(), step);
   }

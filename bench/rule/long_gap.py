@@ -58,7 +58,14 @@ CANDIDATES = {
     ("D", "headwater"): [Recipe(3.5, 24, 12), Recipe(3.5, 24, 12, 0.05), Recipe(2.5, 24, 12)],
 }
 # The best candidate for each length, as --tune prints it. journal/long-runs.md has their losses.
-TUNED = {key: (0,) * len(LADDER if key[1] == "muon" else LENGTHS) for key in CANDIDATES}
+TUNED = {
+    ("T", "muon"): (1, 0, 0, 0, 0, 0, 0),
+    ("T", "adamw"): (0, 0),
+    ("T", "headwater"): (0, 0),
+    ("D", "muon"): (0, 0, 0, 0, 0, 0, 0),
+    ("D", "adamw"): (0, 0),
+    ("D", "headwater"): (0, 0),
+}
 
 
 def lengths_of(way: str) -> tuple[int, ...]:
@@ -82,8 +89,9 @@ def kept_losses(run: Run) -> dict[int, float]:
 
 def measure(runs: list[Run], cores: int) -> list[dict[int, float]]:
     KEPT.mkdir(parents=True, exist_ok=True)
+    for model in {run.model for run in runs}:
+        subwords.rows(MODELS[model].text)
     with multiprocessing.Pool(cores, maxtasksperchild=1) as pool:
-        pool.map(subwords.rows, {MODELS[run.model].text for run in runs})
         return pool.map(kept_losses, runs, chunksize=1)
 
 

@@ -17,6 +17,8 @@
 
 **Cost.** That file takes 37 core-seconds more to compile. UBSan no longer reports a bad pointer there that is never used. ASan still reports one that is used, and UBSan's checks of alignment, shifts and overflows stay.
 
+Since then, `numeric_test` compiles its own copy of the file with `-O0` and every check. So the codec's tests have the three checks again, and the other programs stay quick.
+
 ## What is left
 
 The simulator's tests have never run in full under a sanitizer. On busy cores, ten seeds of `sim.hubs` took 35 s under ASan. At that pace its 1,000 seeds need about 1,750 s on two cores, and its limit is 1,200 s.

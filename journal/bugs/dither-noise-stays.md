@@ -82,4 +82,6 @@ Taking the other half back at the closing would put noise into the stiff directi
 The second version now goes by the steps of the first cut's deltas. Five equal versions leave under 0.1. `transformer` ended at 1.811, the stand-in was level on three seeds, and one bowl of 100 steps lost a tenth.
 At first `Pace.AFifthOfALinkKeepsItsWorkFresh` then had one delta of age 13, where its limit is 12. We never traced that. After later changes to the leader and the sketches, the test passes unchanged.
 
+[Carrying the decay as a factor](../noise-that-grows.md#decay-as-a-factor-so-that-idle-rows-carry-no-noise) made wide idle rows exact in a trial. It isn't built.
+
 `test_the_noise_of_the_first_version_is_taken_back` passes, and `Limits.KnownBugLongVersionsTakeTheirNoiseBack` is expected to fail.

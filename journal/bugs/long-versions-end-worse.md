@@ -31,4 +31,6 @@ at a constant rate, whose loss rose from 1.98 to 2.11.
 
 [Closing short of the prediction](../closing-version.md#closing-short-of-the-prediction) took that back. Closing on the regions' own models was tried there too. They hold the last deltas only in part, so the export would lack confirmed steps again.
 
+[A later trial](../noise-that-grows.md#a-job-with-no-noise-exports-a-worse-model-than-its-sites-have) measured that closing: it is 16 times closer to the bottom, and holds some steps only 0.81 times.
+
 **Tests.** `Limits.AFewLongVersionsOnIdleLinksReachTheBottomOfABowl`. `Limits.KnownBugLongVersionsReachTheBottomOfABowl` is expected to fail.

@@ -124,6 +124,7 @@ void UpdateRule::Seal(double now, bool closing) {
   const float missing_share = CutOff(0, now) ? regions_[0].share : 0;
   Flight flight{
       .sealed_at = now,
+      .bits = bits,
       .sending_steps = sending_steps,
       .acknowledged_at = now + settings_.delay_steps + sending_steps - settings_.version_steps,
       .deltas = std::vector<Floats>(regions_.size())};
@@ -179,8 +180,9 @@ void UpdateRule::See(std::size_t flight, const Range& tile) {
   for (std::size_t index = 0; index < regions_.size(); ++index) {
     if (seen.deltas[index].empty()) continue;
     Region& region = regions_[index];
-    const auto [hold, echo] = FollowingOf(
-        step, {tile.Of(seen.deltas[index]), region.share, region.alignment}, rule.hold());
+    const OwnPart own{tile.Of(seen.deltas[index]), region.share, region.alignment};
+    const auto [hold, echo] = rule.hold() == 0 ? Following{HoldOf(settings_.hub, rule, seen.bits)}
+                                               : FollowingOf(step, own, rule.hold());
     const float pull = 1 - hold;
     const std::span<float> model = tile.Of(region.model);
     Scale(hold, model);

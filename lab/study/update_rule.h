@@ -48,6 +48,7 @@ class UpdateRule {
   // A version, from its seal until it is acknowledged.
   struct Flight {
     double sealed_at = 0;
+    double bits = 0;
     double sending_steps = 0;
     double acknowledged_at = 0;
     RunSoFar run;  // With this version.

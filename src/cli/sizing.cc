@@ -158,7 +158,7 @@ void SetPeriod(const ClusterConfig& config, const Job& job, const Links& links, 
   const UsualPace usual{.period_s = std::max(fastest_s, own_beat_s),
                         .step_s = job.step_s,
                         .bits = sizing.bits,
-                        .bits_are_fixed = config.wan_bits.has_value()};
+                        .bits_are_fixed = !BitsMayFall(config)};
   const Concession concession =
       Concede(usual, links.Followers(sizing.step_bytes), config.replicas().size() / 2 + 1);
   const double beat_s = std::max(own_beat_s, concession.period_s);

@@ -21,8 +21,6 @@ constexpr double kFading = 0.5;
 // An idle block's noise is taken back until it is this far below the tile's work.
 constexpr double kLeastOfWork = 0x1p-14;
 constexpr std::size_t kLeastIdleBlocks = 4;
-// From here on there is too little noise to feed on itself, whatever sites make of it.
-constexpr double kHarmlessBits = 4;
 
 // Noise that is coded again makes new noise, of D times its squares. So the least stays in all if a
 // run takes back 1 / (1 + D) of it, and leaves the remainder to the next ones. This is that share

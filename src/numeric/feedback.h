@@ -11,6 +11,8 @@ namespace headwater {
 
 // No noise is taken back from before a region's last so many deltas.
 inline constexpr std::uint64_t kRunsInRest = 8;
+// From here on there is too little noise to feed on itself, whatever sites make of it.
+inline constexpr double kHarmlessBits = 4;
 
 // Encodes the runs of one tile, of deltas or of steps. Noise is weighed like the work that it came
 // from, so this remembers how large that work was, and how much of it counted.

@@ -49,3 +49,16 @@ def test_narrow_quiet_rows_keep_little_of_their_neighbours_noise(tmp_path):
 def test_the_noise_of_the_first_version_is_taken_back(tmp_path):
     errors = errors_after(tmp_path, {"w": np.ones(VALUES)}, [1] * 5)
     assert errors["w"].std() < 0.1
+
+
+def test_noise_does_not_grow_where_a_site_undoes_all_that_it_sees(tmp_path):
+    bottom = np.random.default_rng(3).standard_normal(VALUES, np.float32)
+    weights = np.zeros(VALUES, np.float32)
+    with LocalRun(tmp_path / "run", SETTINGS, regions=["north"]) as run:
+        site = run.join(OpenSite, {"w": weights})
+        for tokens in range(30):
+            weights[:] = bottom
+            site.step(1)
+            step_until(lambda tokens=tokens: site.progress.tokens > tokens, lambda: site.step(0))
+        site.leave(PATIENCE_S)
+        assert (run.exported()["w"] - bottom).std() < 0.01

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <functional>
 
+#include "global/leader/beat.h"
 #include "main/known_bug.h"
 #include "numeric/kernels.h"
 #include "study/update_rule.h"
@@ -66,6 +67,33 @@ TEST(Limits, AFewLongVersionsOnIdleLinksReachTheBottomOfABowl) {
 
 TEST(Limits, KnownBugLongVersionsReachTheBottomOfABowl) {
   const float left = ErrorLeftInABowl({.version_steps = 200, .delay_steps = 202.7});
+  KnownBug([&] { EXPECT_LT(left, 0.005); });
+}
+
+RuleSettings UsersRule(double rate, double momentum, double bits, double steps) {
+  RuleSettings settings{.bits = bits, .version_steps = steps, .delay_steps = steps + 2.7};
+  settings.hub.outer_rate = rate;
+  settings.hub.outer_momentum = momentum;
+  return settings;
+}
+
+TEST(Limits, TheCodecsNoiseFadesUnderPlainAveraging) {
+  for (const auto& [bits, steps] : {std::pair(1.2, 24.0), {1.2, 48.0}, {0.9, 24.0}}) {
+    EXPECT_LT(ErrorLeftInABowl(UsersRule(1, 0, bits, steps)), 0.005) << bits << " " << steps;
+  }
+}
+
+// The link carries 1.2 bits in these steps, and the leader chooses the bits.
+TEST(Limits, TheCodecsNoiseFadesUnderAUsersMomentum) {
+  for (const double steps : {8, 16, 24}) {
+    EXPECT_LT(ErrorLeftInABowl(UsersRule(0.7, 0.9, kFewestBits, steps)), 0.005) << steps;
+  }
+}
+
+TEST(Limits, KnownBugTheCodecsNoiseFadesUnderAUsersMomentumAndFewFixedBits) {
+  RuleSettings settings = UsersRule(0.7, 0.9, kFewestBits, 24);
+  settings.hub.wan_bits = kFewestBits;
+  const float left = ErrorLeftInABowl(settings);
   KnownBug([&] { EXPECT_LT(left, 0.005); });
 }
 

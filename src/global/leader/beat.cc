@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "numeric/feedback.h"
+
 namespace headwater {
 namespace {
 
@@ -50,6 +52,12 @@ bool StepsRunOut(const proto::Drift& drift, double period_s) {
   return (1 - drift.step_recent() / drift.step_lasting()) * steps / kLastingSteps > kMostShrinking;
 }
 
+// It multiplies the codec's noise, which at few bits then grows from version to version. Hiding
+// steps from sites would make it overshoot. journal/noise-that-grows.md has the trials.
+bool HasUsersMomentum(const ClusterConfig& config) {
+  return !config.whitens() && config.outer_momentum != 0;
+}
+
 double Usual(double before, double length) {
   return before > 0 ? std::lerp(before, length, kLengthSmoothing) : length;
 }
@@ -92,6 +100,10 @@ bool HalvesFeedback(const ClusterConfig& config, double bits, const proto::Drift
          (steps > kGentlePullSteps || bits < kFewestBits || !config.whitens());
 }
 
+bool BitsMayFall(const ClusterConfig& config) {
+  return !config.wan_bits && !HasUsersMomentum(config);
+}
+
 double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double round_s,
                   const proto::Drift& drift) {
   if (config.wan_bits) return *config.wan_bits;
@@ -104,6 +116,7 @@ double ChooseBits(const ClusterConfig& config, double seconds_per_bit, double ro
   for (const double bits : {8.0, 4.0}) {
     if ((bits + 0.25) * seconds_per_bit <= free_s) return bits;
   }
+  if (HasUsersMomentum(config)) return kHarmlessBits;
   for (const double bits : {3.5, 2.5, 1.75}) {
     if (bits * seconds_per_bit <= free_s) return bits;
   }

@@ -31,6 +31,9 @@ bool UndoesNoise(const proto::Drift& drift);
 // Under the default rule, very short versions ignore it, unless their runs have very few `bits`.
 bool HalvesFeedback(const ClusterConfig& config, double bits, const proto::Drift& drift);
 
+// Whether a thin link may get fewer bits than ChooseBits gives.
+bool BitsMayFall(const ClusterConfig& config);
+
 // The bits a value for the next version, given what each one costs the links and the time that
 // there is anyway: a round, or the period of a fixed beat. While the sites' steps shrink fast, the
 // adaptive beat spends its longer period on bits, and leaves no pause.

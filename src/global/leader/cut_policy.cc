@@ -294,7 +294,7 @@ void CutPolicy::SetPace(const RunFacts& run, Instant now) {
   usual_ = {.period_s = std::max({fastest_s, beat_s, kRoundTripsS}),
             .step_s = step_s,
             .bits = bits,
-            .bits_are_fixed = config_.wan_bits.has_value(),
+            .bits_are_fixed = !BitsMayFall(config_),
             .exact_share = std::min(1.0, buffer_bytes / bytes)};
 
   // Hubs that are behind fetch with what new versions leave of the others' links.

@@ -16,7 +16,7 @@ std::optional<SealedDelta> DeltaMaker::Seal(const proto::Task::Seal& seal) {
   if (seal.has_gain()) region_.CloseDecay(seal.gain());
   SealedDelta delta = region_.Seal({seal.delta().sequence(), CodecOf(seal, seal.dither())});
   if (!IsSound(delta, model_, rule_, config_)) return std::nullopt;
-  predictor_.AddDelta(seal.delta().sequence(), seal.base(), delta.changes);
+  predictor_.AddDelta(seal.delta().sequence(), seal.base(), delta.changes, seal.bits());
   delta.alignment = predictor_.alignment();
   return delta;
 }

@@ -10,6 +10,9 @@
 
 #include <span>
 
+#include "config/config.h"
+#include "proto/manifest.pb.h"
+
 namespace headwater {
 
 // A region's part in some values of a step.
@@ -27,5 +30,9 @@ struct Following {
 // `hold` is the rule's. A rule with none is a user's own, or ends a run or an outage, and has no
 // echo.
 Following FollowingOf(std::span<const float> step, const OwnPart& own, float hold);
+
+// The share of its gap to a new prediction that a region keeps, unless it is bold. `bits` are the
+// fewest of the step and of the region's own delta.
+float HoldOf(const ClusterConfig& config, const proto::OuterRule& rule, double bits);
 
 }  // namespace headwater

@@ -15,7 +15,9 @@ namespace headwater {
 Predictor::Predictor(const ClusterConfig& config, const GlobalModel& model)
     : config_(config), model_(model) {}
 
-void Predictor::AddDelta(std::uint64_t sequence, std::uint64_t base, const Shards& changes) {
+void Predictor::AddDelta(std::uint64_t sequence, std::uint64_t base, const Shards& changes,
+                         double bits) {
+  delta_bits_ = bits;
   in_flight_.push_back({sequence, base, Tiled(*model_.layout(), changes)});
   alignment_ = MeasureAlignment();
 }
@@ -30,6 +32,7 @@ void Predictor::Expect(const std::vector<ComingStep>& coming, std::uint64_t chos
   // A hub that is far behind has no use for the newest steps.
   constexpr std::uint64_t kMostAhead = 3;
   for (const ComingStep& step : coming) {
+    step_bits_ = step.bits;
     if (step.version <= version_ || step.version > version_ + kMostAhead) continue;
     Preview& preview = previews_[step.version];
     if (preview.step.name != step.name) preview = {step};
@@ -88,18 +91,19 @@ void Predictor::Revise(
   std::vector<float> holds(layout.shards());
   for (std::uint32_t shard = 0; shard < layout.shards(); ++shard) {
     Basis basis = basis_;
-    float hold = rule_.hold();
+    const proto::OuterRule* rule = &rule_;
     for (const Preview* preview : PreviewsOf(shard)) {
       const ComingStep& step = preview->step;
       basis = {step.name, step.version, std::max(basis.settled_sequence, step.own_sequence),
                basis.stale_sequence};
-      hold = step.rule.hold();
+      rule = &step.rule;
     }
     const Basis before = std::exchange(shown_[shard], basis);
     if (before == basis && !all) continue;
     if (!all) {
       const double versions =
           static_cast<double>(basis.version) - static_cast<double>(before.version);
+      const float hold = HoldOf(config_, *rule, std::min(delta_bits_, step_bits_));
       holds[shard] = static_cast<float>(std::pow(hold, std::max(1.0, versions)));
     }
     std::ranges::copy(TilesOf(layout, shard), std::back_inserter(changed));
@@ -167,6 +171,7 @@ float Predictor::AddEcho(const Tile& tile, std::span<float> sum) const {
   const std::vector<const Preview*> previews = PreviewsOf(tile.shard);
   if (previews.empty() || alignment_ <= 0) return 1;
   const Preview& newest = *previews.back();
+  if (newest.step.rule.hold() == 0) return 1;
   const auto delta = std::ranges::find(in_flight_, newest.step.own_sequence, &InFlight::sequence);
   if (delta == in_flight_.end()) return 1;
   const TileScratch step(tile.values.count);

@@ -7,7 +7,7 @@
 // chosen. Buffers are the region's newest snapshot until a version has settled it, and then that
 // version's.
 //
-// R moves only part of the way to each new guess, as the rule's `hold` says.
+// R moves only part of the way to each new guess, as HoldOf says.
 #pragma once
 
 #include <cstdint>
@@ -32,6 +32,7 @@ struct ComingStep {
   proto::OuterRule rule;
   std::uint64_t own_sequence = 0;  // This region's delta in it, or zero.
   float own_share = 0;             // That delta's.
+  double bits = kLossless.bits;
 };
 
 struct ArrivedSlice {
@@ -45,7 +46,8 @@ class Predictor {
   Predictor(const ClusterConfig& config, const GlobalModel& model);
 
   // `changes` are as in SealedDelta.
-  void AddDelta(std::uint64_t sequence, std::uint64_t base, const Shards& changes);
+  void AddDelta(std::uint64_t sequence, std::uint64_t base, const Shards& changes,
+                double bits = kLossless.bits);
   // `coming` replaces the steps after `chosen_version`.
   void Expect(const std::vector<ComingStep>& coming, std::uint64_t chosen_version);
   void AddSlice(const ArrivedSlice& slice);
@@ -108,6 +110,8 @@ class Predictor {
   proto::OuterRule rule_;
   proto::Outlook outlook_;
   double alignment_ = 0;
+  double delta_bits_ = kLossless.bits;  // Of the newest delta,
+  double step_bits_ = kLossless.bits;   // and of the newest step.
   std::deque<InFlight> in_flight_;
   std::map<std::uint64_t, Preview> previews_;  // By version.
   std::vector<Basis> shown_;                   // For each shard.

@@ -131,6 +131,7 @@ void RegionWork::Advance() {
     ComingStep& step =
         coming.emplace_back(ComingStep{StepName(agenda_.ballot(), cut.serial()), cut.version(),
                                        RuleAtPace(cut.rule(), agenda_.pace())});
+    step.bits = cut.bits();
     for (int index = 0; index < cut.deltas_size(); ++index) {
       const DeltaId delta = FromProto(cut.deltas(index));
       if (delta.region == context_.self && delta.incarnation == incarnation_ && !IsRest(delta)) {
