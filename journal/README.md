@@ -67,6 +67,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [yielding-leases](yielding-leases.md) | Who gets the last places of a pass |
 | [data-loaders](data-loaders.md) | Knowing which step trains a batch, in loops that we don't write |
 | [tickets](tickets.md) | A step names its batches, so that no loop loses a sample |
+| [meaning](meaning.md) | Comparing a model's settings, and noticing stale copies of the model |
 | [sets-are-content](sets-are-content.md) | Telling copies of a corpus from unrelated data, and epochs that count for the whole run |
 | [trained-samples](trained-samples.md) | Doubted batches, parts of files and failed samples, in place of guesses |
 

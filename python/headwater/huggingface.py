@@ -27,6 +27,7 @@ from headwater.pytorch import TorchSite, join
 from headwater.pytorch.feeding.epochs import Epochs
 from headwater.pytorch.feeding.loaders import LeasedLoader
 from headwater.pytorch.feeding.reseeding import reseed_process, reshuffle
+from headwater.pytorch.model.copies import Copies
 from headwater.pytorch.steps.schedules import AsBuilt
 from headwater.settings import read_state
 
@@ -80,6 +81,7 @@ class HeadwaterCallback(TrainerCallback):
         self._data = dataclasses.replace(data, passes=None) if data and is_endless else data
         self._leased: LeasedLoader | None = None
         self._epochs: Epochs | None = None
+        self._copies: Copies | None = None
         self._own_start: int | None = None  # The Trainer's step, if the job makes its own epochs.
         _watch_schedulers()
         self.site: TorchSite | None = None
@@ -93,6 +95,11 @@ class HeadwaterCallback(TrainerCallback):
         self._resumed_in_epoch: str | None = None  # From this checkpoint, until the first batch.
         self._batches: list[tuple[torch.Tensor, torch.Tensor | int | None]] = []  # Loss, tokens.
         self._counts: dict[str, int | None] = {}  # Of the step, in each unit that it can count.
+
+    def on_init_end(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **given: Any
+    ) -> None:
+        self._copies = Copies(given["model"])  # Before a checkpoint replaces these weights.
 
     def on_train_begin(
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **given: Any
@@ -112,7 +119,8 @@ class HeadwaterCallback(TrainerCallback):
                     "didn't see them. Start the phase without resume_from_checkpoint"
                 )
             built.put_back(scheduler)
-        options = {"state": saved.get("site"), **self._options}
+        options = {"state": saved.get("site"), **self._options, "keep_copies": True}
+        copies, self._copies = self._copies or Copies(given["model"]), None
         site = self.site = join(given["model"], given["optimizer"], self._hub, **options)
         site._will_be_left = True
         self._cleanup.callback(site.close)
@@ -125,6 +133,9 @@ class HeadwaterCallback(TrainerCallback):
         if args.max_steps < 0 and self._data is False:
             self._own_start = state.global_step if is_new_phase else saved.get("own_start", 0)
         try:
+            is_checked = saved and not is_new_phase  # When this job first began.
+            if not (is_checked or site._rank or self._options.get("keep_copies")):
+                self._check_copies(site, copies)
             if args.max_steps >= 0:  # A finished run should get no set.
                 self._check_unfinished(site, state)
             self._direct_loader(site, given["train_dataloader"], seed)
@@ -174,6 +185,16 @@ class HeadwaterCallback(TrainerCallback):
     @property
     def _is_data_over(self) -> bool:
         return bool(self._leased and self._leased.is_over)
+
+    def _check_copies(self, site: TorchSite, copies: Copies) -> None:
+        trainer = self._trainer
+        reference = getattr(trainer, "ref_model", False)
+        # TRL's trainers may use the model itself: in advance, or with its adapter turned off.
+        is_own = reference is None and bool(getattr(trainer.args, "beta", 0))
+        copies.watch(trainer.model, site, self._cleanup, max(0, self._start_step), is_own)
+        if is_own or (isinstance(reference, torch.nn.Module) and copies.are_in(reference)):
+            what = "the Trainer's ref_model" + " (the model itself, as it was built)" * is_own
+            copies.use(what, is_only=True)
 
     def _check_unfinished(self, site: TorchSite, state: TrainerState) -> None:
         step = self._follow_run(site, self._trainer.lr_scheduler)

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/convert.h"
 #include "base/try.h"
 
@@ -44,6 +46,29 @@ Status FindReceipts(const Ledger& ledger, const ReceiptsOf& site, proto::LedgerF
   return {};
 }
 
+bool HasModelSettings(const proto::Recipe& recipe) {
+  return std::ranges::any_of(recipe.settings(),
+                             [](const auto& each) { return each.name().starts_with("model."); });
+}
+
+// Each recipe's manifest names that of the one before. Between two phases, one has no such
+// settings.
+Result<proto::Recipe> RecipeOfModelAt(const Ledger& ledger, LedgerIndex index) {
+  proto::Recipe recipe = ledger.recipe();
+  for (LedgerIndex at = recipe.changed_at(); at > 0;) {
+    if (at <= index && HasModelSettings(recipe)) return recipe;
+    const auto own = ledger.Read(at);
+    HW_TRY(own);
+    const LedgerIndex before = own->recipe().changed_at();
+    if (before == 0 || before >= at || own->has_legacy()) break;
+    const auto earlier = ledger.Read(before);
+    HW_TRY(earlier);
+    recipe = earlier->recipe();
+    at = before;
+  }
+  return proto::Recipe();
+}
+
 }  // namespace
 
 Result<proto::LedgerFindings> Search(const Ledger& ledger, const proto::LedgerQuery& query,
@@ -66,6 +91,15 @@ Result<proto::LedgerFindings> Search(const Ledger& ledger, const proto::LedgerQu
   const Result<Progress> progress = ledger.ProgressAt(query.version());
   if (!progress.ok()) return Error{ErrorCode::kUnavailable, progress.error().message};
   *found.mutable_progress() = ToProto(*progress);
+  VersionNumber trained = query.version();
+  // Versions without work keep a restored one's settings.
+  if (std::ranges::count(ledger.restores(), progress->restore.version) > 0) {
+    const Result<Progress> restored = ledger.ProgressAt(progress->restore.version);
+    if (!restored.ok()) return found;
+    if (restored->tokens == progress->tokens) trained = progress->restore.from;
+  }
+  const auto recipe = RecipeOfModelAt(ledger, ledger.IndexOf(trained));
+  if (recipe.ok()) *found.mutable_recipe() = *recipe;
   return found;
 }
 

@@ -6,6 +6,7 @@
 #include "base/convert.h"
 #include "base/try.h"
 #include "cli/commands/commands.h"
+#include "models/config_settings.h"
 #include "models/first_model.h"
 #include "models/safetensors.h"
 
@@ -33,16 +34,19 @@ Result<FrozenTensors> FindFrozen(const ClusterFolder& cluster, const Model& mode
   return FrozenTensors::From(file, model.tensors);
 }
 
-Result<std::vector<TensorSpec>> AskLateConstants(const ClusterFolder& cluster, const Source& source,
-                                                 Duration timeout) {
+Result<proto::LedgerFindings> AskLedger(const ClusterFolder& cluster, const Source& source,
+                                        const proto::LedgerQuery& query, Duration timeout) {
   const auto hub = source.Dial(cluster, timeout);
   HW_TRY(hub);
   proto::Question question;
-  question.mutable_find()->set_late_constants(true);
-  const auto answer =
-      Persist(timeout, [&] { return (*hub)->Ask(question, proto::Answer::kFindings); });
-  HW_TRY(answer);
-  return FromProto(answer->findings().late_constants());
+  *question.mutable_find() = query;
+  return Persist(timeout, [&]() -> Result<proto::LedgerFindings> {
+    const auto answer = (*hub)->Ask(question, proto::Answer::kFindings);
+    HW_TRY(answer);
+    if (query.has_version() && !answer->findings().has_recipe())
+      return Error{ErrorCode::kUnavailable, "the hub can't read the model's settings yet"};
+    return answer->findings();
+  });
 }
 
 // A run that release 0.3 began has the names only in its first weights. Empty if they aren't here.
@@ -73,8 +77,8 @@ void WarnOfLeftOut(std::set<std::string> first, const Naming& naming, const Mode
              *first.begin(), first.size(), kConfigFile);
 }
 
-Status Write(const ClusterFolder& cluster, const Model& model, ExportOptions& options,
-             const Arguments& arguments) {
+Status Write(const ClusterFolder& cluster, const Source& source, const Model& model,
+             ExportOptions& options, const Arguments& arguments) {
   const Path out = arguments.out;
   if (std::error_code error;
       !arguments.sharded && out.has_filename() && !std::filesystem::is_directory(out, error)) {
@@ -86,6 +90,13 @@ Status Write(const ClusterFolder& cluster, const Model& model, ExportOptions& op
                                      ? CompanionFiles()
                                      : ReadCompanionFiles(cluster.dir / kModelFilesFolder);
   HW_TRY(files);
+  if (files->contains(kConfigFile)) {
+    proto::LedgerQuery query;
+    query.set_version(model.version.number);
+    const auto found = AskLedger(cluster, source, query, FromSeconds(arguments.timeout_s));
+    HW_TRY(found);
+    PutSettingsInConfig(found->recipe(), *files);
+  }
   // The configuration fits only the names of the weights that it came with.
   const std::set<std::string> first = FirstNames(cluster, *files);
   options.naming = Naming::Of(first, model.tensors);
@@ -102,7 +113,9 @@ Status RunExport(const Arguments& arguments) {
   HW_TRY(dtype);
   const auto source = FindSource(*cluster, arguments);
   HW_TRY(source);
-  const auto late = AskLateConstants(*cluster, *source, FromSeconds(arguments.timeout_s));
+  proto::LedgerQuery query;
+  query.set_late_constants(true);
+  const auto late = AskLedger(*cluster, *source, query, FromSeconds(arguments.timeout_s));
   HW_TRY(late);
   const auto reader = cluster->Connect(source->region, arguments.timeout_s, source->manner);
   HW_TRY(reader);
@@ -113,7 +126,7 @@ Status RunExport(const Arguments& arguments) {
     HW_TRY(frozen);
     options.frozen = *std::move(frozen);
     options.stream = stream;
-    return Write(*cluster, model, options, arguments);
+    return Write(*cluster, *source, model, options, arguments);
   };
   const auto model = Persist(FromSeconds(arguments.timeout_s),
                              [&] { return StreamModel(**reader, arguments.version, write); });
@@ -125,7 +138,7 @@ Status RunExport(const Arguments& arguments) {
                                    ? "Load it with strict=False into a model that has them"
                                    : fmt::format("To include them, copy the run's {} to {}",
                                                  kFirstWeightsFile, cluster->dir.string()));
-  WarnOfLateFrozen(*late);
+  WarnOfLateFrozen(FromProto(late->late_constants()));
   return {};
 }
 

@@ -20,6 +20,7 @@ class Epochs:
         self._site, self._leased, self._samples = site, leased, epochs * leased.size
         self._start, self.are_whole = start, epochs == int(epochs) and start >= 0
         self._done, self._falls = 0.0, 0
+        self._least = math.inf  # The count of done samples, less this site's own.
         scheduler = getattr(trainer.lr_scheduler, "scheduler", trainer.lr_scheduler)
         if trainer._created_lr_scheduler and hasattr(scheduler, "lr_lambdas"):
             # All sites take the first one's steps, so that a warm-up means the same to each.
@@ -41,12 +42,15 @@ class Epochs:
     def follow(self, scheduler: object) -> int:
         """Moves the scheduler to the run's step, and returns that."""
         done, site = self._samples_done(), self._site
-        self._falls += done < self._done  # A restore has freed samples.
+        self._falls += (fell := done < self._done)  # A restore has freed samples.
         self._done = done
         steps, _ = site._reading(1, None, 0)
         own = self._leased.batch / self._per_step
         rewinds = steps.rewinds + self._falls
-        now = Reading(done / self._per_step, steps.own * own, steps.judged * own, rewinds)
+        # A verdict may come before the count that has its samples.
+        self._least = min(self._least, done - steps.judged * self._leased.batch * bool(fell))
+        judged = min(steps.judged * own, (done - self._least) / self._per_step)
+        now = Reading(done / self._per_step, steps.own * own, judged, rewinds)
         if scheduler is None:
             return site._ranks.most(math.floor(now.likely))
         with site._timed():

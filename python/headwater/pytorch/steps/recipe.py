@@ -6,7 +6,7 @@ docs/recipe.md has the rules, and journal/recipe.md the reasons.
 import inspect
 import math
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from numbers import Real
 from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary
@@ -46,6 +46,7 @@ class Statements(NamedTuple):
 
     peak_rate: float = 0
     largest_step: float = 0
+    settings: Mapping[str, object] | None = None  # As for model/meaning.py.
 
 
 class Recipe:
