@@ -31,6 +31,7 @@ The trial had a Python object and a tuple for each sample, and the ranks pickled
 | Hiding the indices from the garbage collector | Making them took 14.8 ms in a process with torch, and 0.5 ms with the collector off. We had blamed the allocations, but the time went to full collections |
 | One dict for all of a batch's indices, filled only if the loop takes the batch apart | A step's added time fell from 4.0 to 2.1 ms |
 | A loader that takes the array, with no indices in between | The added time fell from 5.0 to under 0.9 ms |
+| Counting a stream's rows once a step, unless a file may end | The step fell from 13.8 to 10.3 ms |
 | A hash of the batches in the ranks' vote | No gather, unless a rank names less than its part |
 
 The last measurements are the CPU time of the loop's thread, for taking a batch and stepping a tiny model. They are medians of 280 steps.
@@ -41,9 +42,9 @@ The machine was crowded, and ran two to three times slower than in the trial. Ea
 | `batches` | 32 | 2.1 to 2.4 ms | 3.3 to 4.2 ms |
 | `batches` | 4,096 | 2.5 to 3.4 ms | 4.5 to 5.8 ms |
 | `loader` | 4,096 | 3.7 to 4.2 ms | 3.9 to 5.3 ms |
-| `stream` | 4,096 | 6.5 to 7.5 ms | 13.7 to 14.1 ms |
+| `stream` | 4,096 | 3.9 to 7.6 ms | 9.8 to 10.4 ms |
 
-A stream's means are closer, 9.8 to 11.3 ms against 13.9 to 14.1 ms, since 0.4.0 made an object for each row, and paid for that in collections.
+A stream's means are about level, 6.8 to 11.8 ms against 10.1 to 10.8 ms, since 0.4.0 made an object for each row, and paid for that in collections.
 
 Without `give_back`, the ledger lists every sample that a loop passed by as a repeat, since the loop may have trained it. Two ranks that dropped 40% of their rows had 22 repeats listed among 48 samples, and had trained one twice.
 

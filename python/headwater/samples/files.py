@@ -13,7 +13,6 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
-import numpy.typing as npt
 
 from headwater.data import Data
 from headwater.errors import HeadwaterError
@@ -102,7 +101,9 @@ class Files(Supply):
 
     def before_plan(self, stubs: Stubs) -> None:
         with self._lock:
-            self._plan(self._count(stubs[self._are_untrained(stubs), LINE]))
+            if len(self._files) > len(self._fronts):  # One has been read to its end.
+                lines = self._rows.keys() & stubs[:, LINE].tolist()
+                self._plan(self._count(np.fromiter(lines, np.int64)))
 
     def skip(self, stubs: Stubs) -> None:
         """A file that the library has been told ends comes again."""
@@ -137,17 +138,10 @@ class Files(Supply):
         rows = [*map(self._rows.get, lines), *(copy(self._rows[each]) for each in fills)]
         samples = np.zeros((len(rows), 3), np.int64)
         samples[:, 2] = lines + fills
-        numbers, positions = np.unique(samples[:, 2] >> ROW_BITS, return_inverse=True)
-        files = [(self._files[at].index, self._files[at].place) for at in numbers.tolist()]
-        samples[:, :2] = np.array(files, np.int64).reshape(-1, 2)[positions]
+        positions = np.searchsorted([*self._files], samples[:, 2] >> ROW_BITS)
+        files = [(each.index, each.place) for each in self._files.values()]
+        samples[:, :2] = np.array(files, np.int64).reshape(-1, 2).take(positions, axis=0)
         return rows, self._hand_out(0, samples, iteration)
-
-    def _are_untrained(self, stubs: Stubs) -> npt.NDArray[np.bool_]:
-        """A row that is there several times is so only once."""
-        lines, firsts = np.unique(stubs[:, LINE], return_index=True)
-        found = np.zeros(len(stubs), bool)
-        found[firsts] = np.fromiter(map(self._rows.__contains__, lines.tolist()), bool)
-        return found
 
     def _count(self, lines: Numbers) -> dict[File, int]:
         numbers, counts = np.unique(lines >> ROW_BITS, return_counts=True)
@@ -166,11 +160,11 @@ class Files(Supply):
                     self._sampler.use(file.handle if ends else 0)
 
     def _use(self, stubs: Stubs) -> None:
-        lines = stubs[is_new := self._are_untrained(stubs), LINE]
-        self._plan(counts := self._count(lines))
+        pop = self._rows.pop
+        is_new = np.array([pop(x, self) is not self for x in stubs[:, LINE].tolist()], bool)
+        self._plan(counts := self._count(stubs[is_new, LINE]))
         for file, count in counts.items():
             file.untrained -= count
-        deque(map(self._rows.pop, lines.tolist()), 0)
         again = stubs[~is_new]
         while len(again):  # A file is listed as often as any of its rows is repeated.
             self.doubt(again)
