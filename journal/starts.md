@@ -33,8 +33,10 @@ An id helps only if it names one history. `format` ran on a hub's machine, with 
 
 ## What went, and what stayed
 
-The note, the count of formats and its exchange between a hub's machines, the second copy of the revocations and the rules for shared names are gone.
+The note, the count of formats and its exchange between a hub's machines and the rules for shared names are gone.
+We also deleted the second copy of the revocations, since the ledger has them. A test then showed a lone hub that no longer mended its list, and the ledger may lack a line that needed no majority. So that copy is back, on the hub's disk.
 
 - **The comparison of ledgers stayed,** though we had planned to delete most of it. Disks that are put back from a backup fork one start, and snapshots and repairs from a peer rely on that check.
 - **A cut-off hub on an older disk still admits no new site.** We had expected that it could now trust a site's newer model. But [the case that broke that](bugs/cut-off-reboot-admits-no-site.md) has one start on both sides.
+- **A restarted spare still doesn't start from its copy.** Its disk now names its start, but not in a run of an earlier release, and a copy of a forked start would be moved into the store and pruned. A runbook step gives the backup.
 - **Starts that 0.4.0 made with `format --again` are all `unnamed`.** Only their ledgers tell them apart now, so the upgrade has a step to delete the older disks.

@@ -35,8 +35,9 @@ def flip(file):
     file.write_bytes(text)
 
 
-def lose_list(hubs, machine="north"):
-    (hubs.home("north") / "data" / machine / "revoked").unlink()
+def lose_lists(hubs, machine="north"):
+    for copy in ("revoked", "revoked.copy"):
+        (hubs.home("north") / "data" / machine / copy).unlink()
 
 
 def assert_admits_nobody(hubs, void):
@@ -97,6 +98,14 @@ def test_a_damaged_list_is_mended_and_admits_nobody_meanwhile(lone):
     flip(disk / "revoked")
     assert "revoked fails its checksum" in call("verify", disk).stdout
     assert call("verify", disk).returncode == 1
+    lone.serve_all()
+    assert_stays_out(lone, credential)
+    output("revoke", lone.folder)
+    lone.stop("north")
+    output("verify", disk)
+
+    for copy in ("revoked", "revoked.copy"):
+        flip(disk / copy)
     for _ in range(2):
         lone.kill("north")
         lone.serve_all()
@@ -106,15 +115,12 @@ def test_a_damaged_list_is_mended_and_admits_nobody_meanwhile(lone):
     assert_stays_out(lone, credential)
     lone.site("oslo", "north")
     lone.advance("north")
-    lone.kill("oslo")
-    lone.stop("north")
-    output("verify", disk)
 
 
-def test_a_hub_that_has_lost_its_list_admits_nobody_until_it_has_one(lone):
+def test_a_hub_that_has_lost_both_lists_admits_nobody_until_it_has_one(lone):
     credential = revoke(lone)
     lone.stop("north")
-    lose_list(lone)
+    lose_lists(lone)
     lone.serve_all()
     eventually(lambda: "revoked is missing" in notes(lone, "north"))
     assert_admits_nobody(lone, credential)
@@ -122,14 +128,14 @@ def test_a_hub_that_has_lost_its_list_admits_nobody_until_it_has_one(lone):
     assert_stays_out(lone, credential)
 
 
-def test_a_hub_that_has_lost_its_list_is_not_mended_by_one_that_missed_a_revocation(tmp_path):
+def test_a_hub_that_has_lost_both_lists_is_not_mended_by_one_that_missed_a_revocation(tmp_path):
     with Hubs(tmp_path, "beat = 0.2") as hubs:
         hubs.begin("west")
         hubs.kill("west")
         credential = hubs.issue("gone", "north")
         assert "not confirmed by west" in refusal("revoke", hubs.folder, *GONE)
         hubs.kill("north", "east")
-        lose_list(hubs)
+        lose_lists(hubs)
         hubs.serve_all("north", "west")
         hubs.advance("north", 10)
         assert_admits_nobody(hubs, credential)
@@ -138,14 +144,14 @@ def test_a_hub_that_has_lost_its_list_is_not_mended_by_one_that_missed_a_revocat
 
 
 @pytest.mark.parametrize("stripes", [1, 2], ids=["head", "worker"])
-def test_commands_pass_over_a_hub_that_has_lost_its_list(tmp_path, stripes):
+def test_commands_pass_over_a_hub_that_has_lost_both_lists(tmp_path, stripes):
     with Hubs(tmp_path, "beat = 0.2", stripes) as hubs:
         hubs.begin("east")
         hubs.issue("gone", "north")
         output("revoke", hubs.folder, *GONE)
         last = hubs.machines("north")[-1]
         hubs.kill(last, *hubs.machines("west"))
-        lose_list(hubs, last)
+        lose_lists(hubs, last)
         hubs.serve("north", stripes - 1)
         hubs.advance("north")
         export = ("export", hubs.folder, tmp_path / "model")
@@ -163,14 +169,14 @@ def test_commands_pass_over_a_hub_that_has_lost_its_list(tmp_path, stripes):
         output(*export, "--region=north")
 
 
-def test_an_operator_can_only_look_at_a_hub_that_has_lost_its_list(lone):
+def test_an_operator_can_only_look_at_a_hub_that_has_lost_both_lists(lone):
     lone.site("oslo", "north")
     lone.advance("north")
     void = shutil.copy(lone.folder / "credentials/operator.pem", lone.root)
     output("revoke", lone.folder, "--operator")
     output("issue", lone.folder, "--operator")
     lone.stop("north")
-    lose_list(lone)
+    lose_lists(lone)
     lone.serve_all()
     eventually(lambda: lone.status("north").get("version"))
     for words in (["drain", "--wait-s=0"], ["export", lone.root / "model"]):
@@ -253,6 +259,7 @@ def test_a_list_of_an_earlier_release_holds(lone):
     credential = revoke(lone)
     lone.stop("north")
     shutil.copy(lone.folder / "credentials/revoked", disk)
+    (disk / "revoked.copy").unlink()
     output("verify", disk)
     lone.serve_all()
     assert_stays_out(lone, credential)

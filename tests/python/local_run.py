@@ -29,12 +29,13 @@ class LocalRun:
     # No codec adds noise to the work either, so a test can predict the weights.
     PREDICTABLE = PLAIN.replace("wan_bits = 8", "wan_bits = 32\nlan_bits = 32")
 
+    _scripts = itertools.count()
+
     def __init__(
         self, folder, hub=None, start_from=None, regions=REGIONS, silence_s=5, non_voters=()
     ):
         self.folder = folder
         self._sites = []
-        self._scripts = itertools.count()
         settings = self.QUICK if hub is None else hub
         self.is_plain = "outer_rate = 1.0\nouter_momentum = 0.0\n" in settings
         options = ["--run=test", "--budget-mbit-s=10000"]
@@ -94,7 +95,8 @@ class LocalRun:
     def python(self, *words, region="north", name=None, python=sys.executable, **popen):
         """Starts a script that finds its hub and its credential in the environment."""
         options = self.options(region, name or f"script-{next(self._scripts)}")
-        paths = filter(None, [str(ROOT / "python"), os.getenv("PYTHONPATH")])
+        own = (str(ROOT / folder) for folder in ("python", "tests/python", "lab"))
+        paths = filter(None, [*own, os.getenv("PYTHONPATH")])
         environment = os.environ | {
             "HEADWATER_HUB": options["hub"],
             "HEADWATER_CREDENTIALS": str(options["credentials"]),

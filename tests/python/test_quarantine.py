@@ -41,6 +41,8 @@ def until(marker, text, *others):
 @pytest.mark.parametrize(("member", "kind"), [([f"--site={ODD}"], "site"), ([], "region")])
 def test_work_in_quarantine_is_in_no_version_and_earns_nothing(voting_run, member, kind):
     run, member = voting_run, ["--region=south", *member]
+    for region, name in (("north", "site-0"), ("south", ODD)):
+        run.options(region, name)
     (run.folder / "credentials/authority.pem").unlink()
     sound, odd = Marker(run, 0), Marker(run, 1, region="south", name=ODD)
     until(odd, "applied", sound)

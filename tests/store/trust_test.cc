@@ -206,7 +206,8 @@ TEST_F(StoreTest, ARunOfTheSameNameIsToldByItsAuthorityAndItsFormats) {
 
 class EarlierFormat : public StoreTest, public testing::WithParamInterface<const char*> {};
 INSTANTIATE_TEST_SUITE_P(Stored, EarlierFormat,
-                         testing::Values("format-1", "format-2", "format-3", "format-4"));
+                         testing::Values("format-1", "format-2", "format-3", "format-4",
+                                         "format-5"));
 
 TEST_P(EarlierFormat, OpensWholeAfterAPowerCutAtAnyCallOfItsMigration) {
   const Path stored = Path(HW_SOURCE_DIR) / "tests/cli/stored" / GetParam();
@@ -244,6 +245,18 @@ TEST_P(EarlierFormat, OpensWholeAfterAPowerCutAtAnyCallOfItsMigration) {
     EXPECT_EQ(migrated.owner, owner);
     EXPECT_TRUE(migrated.damage.empty());
   }
+}
+
+TEST_F(StoreTest, AWorkerLeavesADiskOfAnEarlierFormatAsItIs) {
+  const Path stored = Path(HW_SOURCE_DIR) / "tests/cli/stored/outlived/worker";
+  std::map<Path, Bytes> files;
+  for (const std::string_view name : {kLedgerFile, kAcceptorFile})
+    files[kData / name] = *ReadFile(FileSystem::Real(), stored / name);
+  disk_.Restore(kData, files);
+  const auto before = disk_.Copy(kData);
+  const DiskOwner owner = ReadOwner(disk_, kData)->value();
+  ASSERT_TRUE(Store::Open(kData, kRuntime, owner, disk_).ok());
+  EXPECT_EQ(disk_.Copy(kData), before);
 }
 
 TEST_F(StoreTest, ALaterFormatIsRefusedAndLeftAlone) {

@@ -52,10 +52,13 @@ Duration TimeForSwap(const ClusterConfig& config, RegionId region) {
   return std::min(kSwapGap, FromSeconds(kSwapBits / (kSwapShare * bits_per_s)));
 }
 
+Path CopyOf(Path file) { return file += ".copy"; }
+
+// The ledger is no second copy, since a revocation needs no majority.
 Status Save(const Path& file, const std::string& text) {
   HW_TRY(WriteKeptText(file, text));
   NoteExpected(FileSystem::Real(), file);
-  return {};
+  return WriteKeptText(CopyOf(file), text);
 }
 
 }  // namespace
@@ -71,15 +74,21 @@ CredentialKeeper::CredentialKeeper(TlsContext tls, std::shared_ptr<const LiveCon
   const Path file = data_dir_ / kRevokedFile;
   tls_.DoubtRevocations("it is starting");
   tls_.KeepAllRevocations(std::bind_front(Save, file));
-  const std::optional<KeptText> kept = ReadKeptText(file);
-  if (kept) {
+  bool sound = false;
+  for (const Path& each : {CopyOf(file), file}) {
+    const std::optional<KeptText> kept = ReadKeptText(each);
+    if (!kept) continue;
     const Status added = tls_.AddRevocations(kept->text);
-    damage_ = kept->damage;
-    if (damage_.empty() && !added.ok())
-      damage_ = fmt::format("{}: {}", file.string(), added.error().message);
+    if (kept->damage.empty() && added.ok()) {
+      sound = true;
+    } else {
+      Warn(damage_ = !kept->damage.empty()
+                         ? kept->damage
+                         : fmt::format("{}: {}", each.string(), added.error().message));
+    }
   }
+  if (sound) damage_.clear();
   if (!damage_.empty()) {
-    Warn(damage_);
     tls_.DoubtRevocations(
         fmt::format("it admits no site and takes no command, as its list of revocations is damaged "
                     "({}). It mends that once every "
@@ -87,7 +96,8 @@ CredentialKeeper::CredentialKeeper(TlsContext tls, std::shared_ptr<const LiveCon
                     damage_));
   }
   // It may stand in for one that confirmed a revocation, and has nothing to serve by itself.
-  is_new_ = !kept && !Exists(data_dir_ / kLedgerFile) && !Exists(data_dir_ / kClaimFile);
+  is_new_ = !sound && damage_.empty() && !Exists(data_dir_ / kLedgerFile) &&
+            !Exists(data_dir_ / kClaimFile);
   if (is_new_) {
     tls_.DoubtRevocations("its disk is new, and no other machine has told it yet who is revoked");
   }
