@@ -1,6 +1,6 @@
 """Only steps and declared edits are work. Any other write to a parameter is undone."""
 
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext, suppress
 from unittest.mock import Mock
 
 import headwater
@@ -228,6 +228,27 @@ def test_the_site_states_the_size_of_each_declared_edit(plain_run, device, way, 
         )
     loop.climb(1)
     assert take() == pytest.approx(10, rel=1e-3)
+
+
+@pytest.mark.parametrize("way", ["block", "block through data", "edits", "max_norm"])
+def test_hubs_take_a_declared_edit_of_one_row_that_is_far_larger_than_a_step(run, way, monkeypatch):
+    monkeypatch.delenv("HEADWATER_LARGEST_STEP", raising=False)
+    table = nn.Embedding(5000, 8, max_norm=0.1 if way == "max_norm" else None)
+    optimizer = torch.optim.Adam(table.parameters(), 1e-5)
+    loop = Climber(run, table, optimizer, edits=["weight"] * (way == "edits"))
+    when, edit = {
+        "block": ("within", lambda: table.weight[100].fill_(5)),
+        "block through data": ("within", lambda: table.weight.data[100].fill_(5)),
+        "edits": ("after", lambda: table.weight.data[100].fill_(5)),
+        "max_norm": ("after", lambda: table(torch.tensor([100]))),
+    }[way]
+    loop.climb(10)
+    loop.climb(1, **{when: edit})
+    loop.climb(1)
+    with suppress(headwater.RefusedError):
+        loop.finish()
+    with known_bug("nothing shows that write") if way == "block through data" else nullcontext():
+        assert {each.verdict for each in loop.site.receipts} == {"applied"}
 
 
 @pytest.mark.parametrize("names", ["w", "wv"])
