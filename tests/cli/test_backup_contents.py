@@ -126,4 +126,4 @@ def test_an_old_copy_of_the_folder_gives_a_run_no_revoked_credential_of_its_own(
     with ShapedRun(tmp_path / "second", "", *options) as run:
         output("history", run.folder, "--timeout-s=60")
         stale = old / "credentials/operator.pem"
-        assert "revoked" in refusal("history", run.folder, "--credentials", stale)
+        assert "different starts" in refusal("history", run.folder, "--credentials", stale)

@@ -222,6 +222,7 @@ def test_kept_credentials_admit_the_members_but_no_revoked_one_and_no_old_disk(h
     output("revoke", hubs.folder, "--region=north", "--site=gone")
     back_up(hubs.folder, tmp_path / "backups")
     output("add-region", hubs.folder, "--region=left", "--budget-mbit-s=1000")
+    removed = hubs.issue("lima", "left")
     output("remove-region", hubs.folder, "--region=left")
     hubs.kill(*hubs.processes)
     options = ("--from-backup", tmp_path / "backups", "--credentials-from", hubs.folder)
@@ -231,6 +232,10 @@ def test_kept_credentials_admit_the_members_but_no_revoked_one_and_no_old_disk(h
         second.serve_all()
         second.site("oslo", "north", hubs.root / "oslo.pem")
         second.advance("north")
-        removed = hubs.folder / "credentials/hub-left.pem"
-        for credential, cause in [(gone, "revoked"), (removed, "removed")]:
+        hub = hubs.folder / "credentials/hub-left.pem"
+        for credential, cause in [
+            (gone, "revoked"),
+            (removed, "removed"),
+            (hub, "different starts"),
+        ]:
             assert cause in refusal("history", second.folder, "--credentials", credential)

@@ -235,8 +235,10 @@ TEST(OuterRuleTest, MomentumThatSitesHaveNotSeenIsNeitherShownNorClosedOnAtOnce)
   proto::OuterRule of_last_release = wanted;
   of_last_release.set_look_ahead(0.081F);
   const proto::OuterRule next = RuleAfter(config, of_last_release, wanted);
-  EXPECT_NEAR(next.look_ahead(), 0.081, 1e-6);
-  EXPECT_EQ(ClosingRule(next).momentum(), wanted.momentum());
+  // Its memory is one version shorter, and it still looks ahead by a single step.
+  EXPECT_NEAR(next.momentum(), 8.0 / 9, 1e-6);
+  EXPECT_NEAR(next.look_ahead(), 1.0 / 9 * 64 / 81, 1e-6);
+  EXPECT_EQ(ClosingRule(next).momentum(), next.momentum());
 }
 
 TEST(OuterRuleTest, KeepsTheConstantsThatTheUserChose) {

@@ -27,8 +27,8 @@ class PeerLinkTest : public testing::Test {
         thread_([this] { io_.run(); }) {}
   ~PeerLinkTest() override { io_.stop(); }
 
-  TlsContext Credential(Role role, const std::string& region) {
-    return *TlsContext::FromPem(*IssueCredential(authority_, {"run", role, region}));
+  TlsContext Credential(Role role, const std::string& region, const std::string& name = "") {
+    return *TlsContext::FromPem(*IssueCredential(authority_, {"run", role, region, name}));
   }
 
   std::string address() { return "127.0.0.1:" + std::to_string(listener_->port()); }
@@ -90,10 +90,10 @@ TEST_F(PeerLinkTest, APeerThatReadsNothingCannotFillTheMemory) {
 }
 
 TEST_F(PeerLinkTest, ASiteIsTurnedAway) {
-  const TlsContext site = Credential(Role::kSite, "north");
+  const TlsContext site = Credential(Role::kSite, "north", "oslo");
   AwaitEnd(*Dial(site));  // In the hubs' protocol, it doesn't get past the listener.
   const auto channel = AwaitOn(io_, Channel::Dial(site, address(), 60s));
-  EXPECT_THAT(AwaitEnd(*Accept()).message, HasSubstr("site of \"north\""));
+  EXPECT_THAT(AwaitEnd(*Accept()).message, HasSubstr("site \"oslo\" of \"north\""));
 }
 
 TEST_F(PeerLinkTest, AnotherRegionsHubIsTurnedAway) {

@@ -97,11 +97,12 @@ Result<ClusterFolder> Plan(const InitArguments& arguments, const std::string& te
 Result<std::string> KeepFirstWeights(const ClusterFolder& cluster, const Path& from,
                                      const std::string& text) {
   const bool has_begun = !cluster.CredentialFiles().empty() && !Exists(cluster.permit());
-  if (has_begun || !cluster.config.backup.empty()) {
+  // The weights that the file names may be given again.
+  if ((has_begun && cluster.config.first_weights.empty()) || !cluster.config.backup.empty()) {
     return Error{
         ErrorCode::kRefused,
         fmt::format("--from comes too late, as this run {}; start a new run in another folder",
-                    has_begun ? "has begun" : "starts from a backup")};
+                    cluster.config.backup.empty() ? "has begun" : "starts from a backup")};
   }
   const Result<FirstModel> model = FirstModel::Open(from);
   HW_TRY(model);

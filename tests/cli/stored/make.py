@@ -1,11 +1,11 @@
 """Makes a stored run in this release's format, for test_stored_runs.py. Run it once for a format:
 
-    .venv/bin/python tests/cli/stored/make.py format-5
+    .venv/torch/bin/python tests/cli/stored/make.py format-6
 
 It keeps one hub's disk, and writes what `verify` finds on another's to NAME.json, for the test.
-NAME-spare is a spare's disk in the midst of a takeover, in a run from this format's backup. So run
-make_backup.py first. It replaces all three, so never give it the name of a released format.
-It takes some minutes.
+It also makes this format's backup, and NAME-spare: a spare's disk in the midst of a takeover, in a
+run from that backup. NAME-float64 has a buffer beyond the range of fp32.
+It replaces all four, so never give it the name of a released format. It takes some minutes.
 """
 
 import itertools
@@ -15,19 +15,25 @@ import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-sys.path[:0] = [str(HERE.parent), str(HERE.parents[1] / "python"), str(HERE.parents[2] / "python")]
+sys.path[:0] = [
+    str(HERE.parents[2] / each) for each in ("tests/cli", "tests/python", "python", "lab")
+]
 
+import headwater  # noqa: E402
 import numpy as np  # noqa: E402
+import torch  # noqa: E402
 from command import call, eventually  # noqa: E402
-from headwater import Data, Reader  # noqa: E402
+from headwater import Data, HeadwaterError, Reader  # noqa: E402
 from hubs import SharingHubs  # noqa: E402
 from local_run import REGIONS, LocalRun, headwater_command, step_until  # noqa: E402
+from make_backup import make_backup  # noqa: E402
 from open_site import OpenSite  # noqa: E402
 from readers import reader_of  # noqa: E402
-from test_stored_runs import takes_over  # noqa: E402
+from test_stored_runs import HUGE, takes_over  # noqa: E402
 
 RANDOM = np.random.default_rng(4)
 SHAPES = {"dense": (16, 64), "quiet": (50,), "rows": (64, 16), "statistic": (3,)}
@@ -39,11 +45,10 @@ def new_model():
     return model
 
 
-def train(run, versions, commands=(), leap=1):
+def train(run, versions, commands=()):
     """Dense, quiet and sparse tensors, so that steps have every kind of segment, and a buffer.
 
     It makes so many versions, and as many again after each of the operator's `commands`.
-    In the last two, the first site's steps are `leap` times as large.
     """
     models = [new_model() for _ in REGIONS]
     sites = [
@@ -51,13 +56,11 @@ def train(run, versions, commands=(), leap=1):
         for model, region in zip(models, REGIONS, strict=True)
     ]
     loaders = [iter(site.batches(Data("rows", 1_000_000), 4)) for site in sites]
-    leaps_at = sites[0].version.number + versions - 2
     turns = itertools.cycle(zip(sites, models, loaders, strict=True))
 
     def step():
         site, model, loader = next(turns)
-        size = 1e-2 * (leap if site is sites[0] and site.version.number >= leaps_at else 1)
-        model["dense"] += size * RANDOM.standard_normal(SHAPES["dense"], np.float32)
+        model["dense"] += 1e-2 * RANDOM.standard_normal(SHAPES["dense"], np.float32)
         model["quiet"] += 1e-6 * RANDOM.standard_normal(SHAPES["quiet"], np.float32)
         model["rows"][RANDOM.integers(8) * 8] += 1e-2
         model["statistic"][1:] = RANDOM.random(2)
@@ -87,6 +90,44 @@ def have_a_quarantine_refuse_a_delta(run):
         if "refused_quarantined" in headwater_command("ledger", run.folder, "--json"):
             return
     raise AssertionError("no delta was refused")
+
+
+def have_a_delta_refused(run, verdict, command):
+    """A site has work in no version when the operator gives `command(name)`."""
+    for name in (f"{verdict}-{attempt}" for attempt in range(10)):
+        site = run.join(OpenSite, model := new_model(), buffers=["statistic"], name=name)
+        with ThreadPoolExecutor() as pool, suppress(HeadwaterError):
+            first, *words = command(name)
+            ordered = None
+            while not (ordered and ordered.done()):
+                model["dense"] += 1e-2 * RANDOM.standard_normal(SHAPES["dense"], np.float32)
+                site.step(100)
+                time.sleep(0.002)
+                if site.receipts and not ordered:
+                    ordered = pool.submit(headwater_command, first, run.folder, *words)
+        site.close()
+        call("resume", run.folder)  # It fails if nothing was drained.
+        run.export()  # It waits for the verdicts.
+        if verdict in headwater_command("ledger", run.folder, "--json", "--from=1"):
+            return
+    raise AssertionError(f"no delta was {verdict}")
+
+
+def have_a_step_discounted(run):
+    """It is begun more versions ago than the run allows."""
+    site = run.join(OpenSite, model := new_model(), buffers=["statistic"])
+    batches = site.batches(Data("late rows", 400), 8)
+    with site.training(next(iter(batches))):
+        train(run, 12)
+        model["dense"] += 1e-2
+        site.step(100)
+    site.leave()
+
+
+def state_a_recipe(run):
+    words = "--rate=AdamW=1e-3", "--schedule=0:0", "--schedule=10:1e-3", "--largest-step=1"
+    headwater_command("recipe", run.folder, *words, "--setting=AdamW.betas=0.9,0.95")
+    headwater_command("recipe", run.folder, "--step-tokens=1000000", "--sample-tokens=4096")
 
 
 def leave_samples_in_every_state(run):
@@ -171,13 +212,38 @@ def catch_a_takeover(root, backup):
     return disk if takes_over(acceptor) else None
 
 
+def store_a_huge_float64(root):
+    """Returns the disk. NumPy's sites have no such type."""
+    model = torch.nn.Linear(8, 8)
+    model.register_buffer("huge", torch.tensor(HUGE, dtype=torch.float64))
+    model.register_buffer("mask", torch.full((2,), -1e30))
+    optimizer = torch.optim.Adam(model.parameters())
+    with LocalRun(root, regions=["north"]) as run:
+        with run.join(
+            headwater.join, model, optimizer, buffers=["huge", "mask"], tokens_per_step=1
+        ) as site:
+
+            def step(values):
+                model(torch.ones(8)).sum().backward()
+                model.huge.copy_(torch.tensor(values, dtype=torch.float64))
+                model.mask.fill_(-1e30 if values is HUGE else 0)
+                optimizer.step()
+
+            step_until(lambda: site.version.number > 2, lambda: step([0.1, 0.1]))
+            step(HUGE)  # A buffer may go back to such values only if the run had them.
+        run.export()
+    return root / "data/north"
+
+
 def keep(disk, name):
     shutil.rmtree(HERE / name, ignore_errors=True)
     shutil.copytree(disk, HERE / name)
 
 
 def main(name):
+    make_backup(backup := name.replace("format", "backup"))
     with tempfile.TemporaryDirectory() as folder:
+        keep(store_a_huge_float64(Path(folder) / "float64"), f"{name}-float64")
         run = LocalRun(
             Path(folder) / "run",
             "wan_bits = 1.2\nbeat = 0.3\ncheckpoint_every = 100\nkeep_every_tokens = 30000",
@@ -193,7 +259,13 @@ def main(name):
             headwater_command("restore", run.folder, "3", "--rewind")
             headwater_command("data", "skip", run.folder, "--from=4", "--to=4")
             have_a_quarantine_refuse_a_delta(run)
-            train(run, 10, leap=100)
+            have_a_delta_refused(run, "refused_frozen", lambda _: ("drain", "--freeze"))
+            have_a_delta_refused(
+                run, "refused_revoked", lambda name: ("revoke", "--region=north", f"--site={name}")
+            )
+            have_a_step_discounted(run)
+            headwater_command("accept-loss", run.folder)
+            state_a_recipe(run)
             slice_the_data_state(run)
             leave_samples_in_every_state(run)
             fill_a_chapter(run)
@@ -203,8 +275,7 @@ def main(name):
         expected = {key: found[key] for key in ("ledger_size", "version", "digest", "digests")}
         keep(kept, name)
         (HERE / f"{name}.json").write_text(json.dumps(expected, indent=2) + "\n")
-        backup = HERE / name.replace("format", "backup")
-        tries = (catch_a_takeover(Path(folder) / f"try-{at}", backup) for at in range(10))
+        tries = (catch_a_takeover(Path(folder) / f"try-{at}", HERE / backup) for at in range(10))
         keep(next(filter(None, tries)), f"{name}-spare")
 
 

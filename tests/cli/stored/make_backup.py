@@ -1,31 +1,25 @@
-"""Makes a backup in this release's format, for test_backup_files.py. Run it once for a format:
-
-    .venv/bin/python tests/cli/stored/make_backup.py backup-5
-
-It prints what the run itself says of that version, for the tests to expect. It replaces the
-backup, so never give it the name of a released format.
-"""
+"""Makes a backup in this release's format, for make.py. NAME.json gets what the run itself says of
+that version, for test_backup_files.py to expect."""
 
 import itertools
+import json
 import shutil
-import sys
 import tempfile
 import time
 from contextlib import ExitStack
 from pathlib import Path
 
+import numpy as np
+from backups import ShapedRun, back_up, digest_of_export
+from command import objects, output
+from headwater import Data
+from open_site import OpenSite
+from safetensors.numpy import save_file
+
 HERE = Path(__file__).resolve().parent
-sys.path[:0] = [str(HERE.parents[1] / "python"), str(HERE.parents[2] / "python")]
-
-import numpy as np  # noqa: E402
-from backups import ShapedRun, back_up, digest_of_export  # noqa: E402
-from command import objects, output  # noqa: E402
-from headwater import Data  # noqa: E402
-from open_site import OpenSite  # noqa: E402
-from safetensors.numpy import save_file  # noqa: E402
 
 
-def main(name):
+def make_backup(name):
     random = np.random.default_rng(4)
     model = {"dense": np.zeros((32, 64), np.float32), "statistic": np.zeros(3, np.float32)}
     with ExitStack() as stack:
@@ -36,6 +30,16 @@ def main(name):
             ShapedRun(Path(folder) / "run", "beat = 0.1", *options, stripes=2)
         )
         (run.folder / "model-files").rmdir()  # The backup then says that it lacks them.
+        kept = None
+        for site_name in ("oslo", "undone"):
+            with run.join(OpenSite, model, buffers=["statistic"], name=site_name) as site:
+                model["dense"] += 1e-2
+                site.step(100)
+            digest_of_export(run.folder)  # It waits for the closing version.
+            if kept is None:
+                output("pin", run.folder, kept := objects("history", run.folder)[0]["recent"][1])
+        output("restore", run.folder, kept, "--rewind")
+        output("recipe", run.folder, "--step-tokens=1000")
         site = run.join(OpenSite, model, buffers=["statistic"], name="oslo")
         for batch in itertools.islice(site.batches(Data("rows", 5000), 4), 1000):
             model["dense"] += 1e-2 * random.standard_normal((32, 64), np.float32)
@@ -51,9 +55,9 @@ def main(name):
         output("quarantine", run.folder, "--region=north", "--site=oslo")
         shutil.rmtree(HERE / name, ignore_errors=True)
         shutil.copytree(back_up(run.folder, Path(folder) / "backups", version).place, HERE / name)
-        print(digest_of_export(run.folder, version), site.progress)
-        print(objects("members", run.folder), objects("data", run.folder))
-
-
-if __name__ == "__main__":
-    main(sys.argv[1])
+        expected = {
+            "digest": digest_of_export(run.folder, version),
+            "members": objects("members", run.folder),
+            "recipe": output("recipe", run.folder),
+        }
+        (HERE / f"{name}.json").write_text(json.dumps(expected, indent=2) + "\n")

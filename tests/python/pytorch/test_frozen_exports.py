@@ -113,6 +113,7 @@ def test_an_export_refuses_first_weights_that_came_after_the_run_began(tmp_path)
         for name, status in {"other": 1, "own": 0}.items():
             shutil.copytree(run.folder / "credentials", copies / name / "credentials")
             shutil.copy(run.folder / "cluster.toml", copies / name)
+            (copies / name / "permit-to-begin").touch()  # As in a copy from before the beginning.
             assert call("init", copies / name, "--from", tmp_path / name).returncode == 0
             done = call("export", copies / name, out)
             assert (done.returncode, out.exists()) == (status, status == 0)
