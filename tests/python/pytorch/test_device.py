@@ -2,6 +2,7 @@
 
 import random
 import time
+from contextlib import suppress
 from unittest.mock import Mock
 
 import headwater
@@ -183,25 +184,28 @@ def test_a_write_that_shows_a_step_late_is_in_no_version(one_hub, due, later_ste
 
 
 def test_the_samples_of_a_step_on_weights_that_show_late_are_trained_again(one_hub):
-    def train(loads_at):
-        model = on_device(nn.ParameterDict({"cells": torch.ones(400)}))
-        optimizer = torch.optim.SGD(model.parameters(), RATE)
-        with one_hub.join(headwater.join, model, optimizer) as site:
-            batches = site.batches(headwater.Data("rows", 400), 4)
-            while batches.remain():
-                for batch in batches:
-                    if site._steps == loads_at:
-                        assert site._edits.readings.is_late
-                        model["cells"].data.fill_(1)
-                    (-model["cells"][batch].sum()).backward()
-                    with site.training(batch):
-                        optimizer.step()
-                    optimizer.zero_grad()
-                    time.sleep(0.003)
+    def train(site, loads_at):
+        batches = site.batches(headwater.Data("rows", 400), 4)
+        while batches.remain():
+            for batch in batches:
+                if site._steps == loads_at:
+                    assert site._edits.readings.is_late
+                    model["gate"].data.zero_()  # The step on these weights trains nothing.
+                optimizer.zero_grad()
+                (-model["cells"][batch].sum() * model["gate"].detach().round()).backward()
+                with site.training(batch):
+                    optimizer.step()
+                time.sleep(0.003)
 
+    model = on_device(nn.ParameterDict({"cells": torch.ones(400), "gate": torch.ones(1)}))
+    optimizer = torch.optim.SGD(model.parameters(), RATE)
+    site = one_hub.join(headwater.join, model, optimizer)
     with pytest.raises(headwater.HeadwaterError, match="their samples come again"):
-        train(loads_at=40)
-    train(loads_at=None)
+        train(site, loads_at=40)
+    with suppress(headwater.RefusedError):
+        site.leave(PATIENCE_S)
+    with one_hub.join(headwater.join, model, optimizer) as site:
+        train(site, loads_at=None)
     assert ((exported(one_hub)["cells"] - 1) / RATE).round().tolist() == [1] * 400
 
 
