@@ -34,6 +34,7 @@ COMMANDS = [
     "unpin",
     "restore",
     "vouch",
+    "accept-loss",
     "quarantine",
     "release",
     "revoke",
