@@ -15,6 +15,8 @@ The sites had trained on *from the restored weights*, still at the wrong rate, a
 The leader sets the bit in the restore's own manifest, so there is no moment between the two. It also abandons the open cuts that hold a frozen region's delta.
 A quarantine lets those two versions through, but an operator who freezes a run wants the model as it is. A hub whose delta is refused gives up its regional model, since no version may come to correct it.
 
+A hub's refusals used to reach the books with its next delta, and a frozen run may never have one. So a frozen hub that has only refusals withdraws an empty delta, by the path that drops stale work.
+
 **Steps made during a freeze count after `resume`.** A site that stays keeps them, as in a plain drain. We weighed three ways to drop them instead, and built none:
 
 - The hub refuses each site's first update after the freeze. It forgets that in a restart, and misses a site that was away. It would also fail the `leave` of a sound site that makes a few steps after `resume`.

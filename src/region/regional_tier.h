@@ -133,6 +133,8 @@ struct RegionView {
   bool resuming = false;   // A hold waits for a site's model, which may take long.
   // Whether intake is limited or no site trains, and all that was taken has been folded.
   bool at_rest = false;
+  // It is frozen, and has refused updates that no delta would otherwise bring to the books.
+  bool owes_refusals = false;
   bool has_sites = false;
   bool all_quarantined = false;
   // The sequence of the newest delta with the last work of a site that waits to leave, or zero. It

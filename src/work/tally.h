@@ -41,6 +41,7 @@ class TallyWriter {
   void RefuseAll();
   // Takes out a launch that no earlier tally has. Returns its tokens in the open delta.
   std::uint64_t Forget(const Launch& launch);
+  [[nodiscard]] bool empty() const { return rows_.empty(); }
   // Every tally must reach the ledger before a later one does.
   proto::Tally Close();
 

@@ -56,8 +56,11 @@ def test_sites_that_leave_a_frozen_run_change_nothing_and_their_samples_come_aga
         tally.train(islice(batches, 3))
         with pytest.raises(headwater.RefusedError, match="frozen"):
             tally.site.leave(PATIENCE_S)
-    output("drain", run.folder)
+        output("drain", run.folder)  # Until the books have that refusal.
     assert run.exported()["counts"].tolist() == frozen
+    lost = [row["refused_tokens"] for row in objects("members", run.folder)]
+    assert len(lost) == 2
+    assert min(lost) > 0
 
     output("resume", run.folder)
     last = Tally(run, SAMPLES)

@@ -43,6 +43,11 @@ bool Adopter::TooOldNow(VersionNumber base) const {
   return TooOld(base, next_version - 1, context_.config.max_staleness);
 }
 
+// They go to the ledger as a delta without work, which the next move drops.
+bool Adopter::OwesRefusals() const {
+  return situation_.incarnation != 0 && !situation_.open_base && region_.view().owes_refusals;
+}
+
 // A hub that is far behind passes over versions on which no work could count, and those that its
 // region has outrun. But it drops such work as it goes, so that its sites soon hear that they train
 // for nothing. And no site can join before the first.
@@ -54,6 +59,7 @@ bool Adopter::IsDue(const std::optional<Candidate>& candidate) const {
     if (!start_anew_ && long_work_.Outran(version.number)) return false;
     if (version != adopted_ || start_anew_ || (on_sketch_ && !candidate->is_sketch)) return true;
   }
+  if (OwesRefusals()) return true;
   return situation_.open_base && TooOldNow(*situation_.open_base) && context_.now() >= drop_at_;
 }
 
@@ -69,7 +75,8 @@ std::optional<Adoption> Adopter::Begin(const Candidate& candidate) {
   const std::uint64_t void_before = start_anew_ ? UINT64_MAX : progress->restore.version;
   const bool anew =
       region_.MoveOnto(*ledger.layout(), version, void_before) == RegionalTier::Move::kAnew;
-  const bool drops = situation_.open_base && (anew || TooOldNow(*situation_.open_base));
+  const bool owes = OwesRefusals();
+  const bool drops = owes || (situation_.open_base && (anew || TooOldNow(*situation_.open_base)));
   if (drops) drop_at_ = context_.now() + kDropAgain;
   if (drops && situation_.incarnation == 0) {
     adopt_at_ = context_.now() + kAdoptAgain;
@@ -79,15 +86,15 @@ std::optional<Adoption> Adopter::Begin(const Candidate& candidate) {
   on_sketch_ = candidate.is_sketch;
   // Rounds go on while R moves by one version. Work that began before a longer move could be too
   // old at once. And a round must not publish a value of which only a part has moved.
-  return Adoption{
-      .target = candidate,
-      .progress = *progress,
-      .anew = anew,
-      .passing = drops && !anew && TooOldNow(version.number),
-      .dropped = drops ? std::optional(region_.Close(std::nullopt)) : std::nullopt,
-      .cause = std::exchange(start_anew_, std::nullopt).value_or(proto::Judgement::STALE),
-      .holds_rounds = drops || anew || !finished_ || version.number != *finished_ + 1 ||
-                      PassesCutAValue(*ledger.layout())};
+  return Adoption{.target = candidate,
+                  .progress = *progress,
+                  .anew = anew,
+                  .passing = drops && !anew && TooOldNow(version.number),
+                  .dropped = drops ? std::optional(region_.Close(std::nullopt)) : std::nullopt,
+                  .cause = std::exchange(start_anew_, std::nullopt)
+                               .value_or(owes ? proto::Judgement::FROZEN : proto::Judgement::STALE),
+                  .holds_rounds = drops || anew || !finished_ || version.number != *finished_ + 1 ||
+                                  PassesCutAValue(*ledger.layout())};
 }
 
 void Adopter::Finish(const Adoption& adoption) {

@@ -58,6 +58,8 @@ class Adopter {
   [[nodiscard]] bool on_sketch() const { return on_sketch_; }
 
  private:
+  [[nodiscard]] bool OwesRefusals() const;
+
   const HeadContext& context_;
   const Situation& situation_;
   RegionalTier& region_;

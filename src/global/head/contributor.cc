@@ -170,8 +170,10 @@ void Contributor::FinishAdoption(const Adoption& adoption, const proto::TaskResu
     TellRegion();
   }
   if (!adoption.dropped) return;
-  context_.log.warn("dropped its work from version {}, and goes on from {}", adoption.dropped->base,
-                    adoption.target.version.number);
+  if (adoption.dropped->steps > 0) {
+    context_.log.warn("dropped its work from version {}, and goes on from {}",
+                      adoption.dropped->base, adoption.target.version.number);
+  }
   Withdraw(*adoption.dropped, adoption.cause);
 }
 
@@ -251,7 +253,8 @@ void Contributor::SetIntake(Intake intake) {
 bool Contributor::more_to_seal() const {
   if (situation_.intake == Intake::kAll) return true;
   const RegionView region = region_.view();
-  return !region.at_rest || region.open_base || sealing_ || (adoption_ && adoption_->dropped);
+  return !region.at_rest || region.open_base || region.owes_refusals || sealing_ ||
+         (adoption_ && adoption_->dropped);
 }
 
 void Contributor::Describe(proto::Report& report) const {

@@ -68,6 +68,7 @@ class OpenDelta {
   void Judged(std::uint64_t newest);
 
   [[nodiscard]] bool round_has_work() const;
+  [[nodiscard]] bool has_only_refusals() const { return !open_ && !tally_.empty(); }
   // Whether it took work before Grant that the whole ledger would have had it refuse.
   [[nodiscard]] bool misjudged() const { return misjudged_; }
   // How many versions may come while a site keeps its work, if that is to count in full. Any work

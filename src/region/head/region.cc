@@ -103,6 +103,7 @@ RegionView Region::view(Instant now) const {
           .held = held(),
           .resuming = passes_.deferring(),
           .at_rest = rounds_.at_rest(now),
+          .owes_refusals = run_.frozen && model_.has_only_refusals(),
           .has_sites = !roster_.sites().empty(),
           .all_quarantined =
               !roster_.sites().empty() &&

@@ -79,6 +79,7 @@ class RegionalModel {
     return delta_.AwaitsPeers(update, all, round);
   }
 
+  [[nodiscard]] bool has_only_refusals() const { return delta_.has_only_refusals(); }
   [[nodiscard]] double open_steps() const { return delta_.counted_steps(); }
   [[nodiscard]] double open_step_s() const { return delta_.step_s(); }
   [[nodiscard]] std::uint64_t spare_versions() const {
