@@ -4,7 +4,7 @@ from itertools import islice
 
 import headwater
 import pytest
-from command import objects, output
+from command import call, objects, output
 from local_run import PATIENCE_S, step_until
 from tally import Tally
 
@@ -22,7 +22,7 @@ def train_until_applied(tally, batches):
 def restore_in_a_drain(run, good):
     output("drain", run.folder)
     assert "still hands its work in" in output("status", run.folder)
-    assert "are frozen" in output("restore", run.folder, good, "--rewind")
+    assert "are frozen" in call("restore", run.folder, good, "--rewind").stderr
 
 
 def freeze(run, _):

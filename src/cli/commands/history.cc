@@ -222,16 +222,17 @@ Status RunRestore(const Arguments& arguments) {
                  fmt::format("another restore came first: version {} restored version {}",
                              restore.version, restore.from)};
   }
+  if (IsAnyFrozen(hubs)) {
+    fmt::print(stderr,
+               "note: the drained regions are frozen: until `headwater resume`, a site that leaves "
+               "loses its "
+               "work. Sites that stay hand in their steps from now on after that.\n");
+  }
   fmt::print(
       "Version {} has the weights and momentum of version {}. To undo that, restore version {}.\n",
       restore.version, restore.from, after->undo());
   if (rewound)
     fmt::print("The run counts its steps and tokens from version {} again.\n", restore.from);
-  if (IsAnyFrozen(hubs)) {
-    fmt::print(
-        "The drained regions are frozen: until `headwater resume`, a site that leaves loses its "
-        "work. Sites that stay hand in their steps from now on after that.\n");
-  }
   return {};
 }
 
