@@ -40,6 +40,19 @@ Naming an int32 or int8 buffer widens its type in the run, so the cure would hav
 
 A forward pass shows in autograd's count of recorded operations. A hook on the model would miss a GAN, whose outer module is never called. A loop that makes its gradients without autograd isn't seen, and needs the block all the same.
 
+That rule took three tries, each corrected by a test. Refusing any pass inside an open step stopped sound loops whose last optimizer sits out. Sparing an optimizer that is back from sitting out let tasks through.
+Now a pass is refused only where the order of the optimizers goes on. Where that order begins again, the pass begins a new step.
+
+The check of buffers keeps a copy of each one that may not change, and compares it at every step. These are medians of 31 calls on one busy core:
+
+| Buffers that may not change | The check | The step's own copy of them |
+|---|---|---|
+| None, as in most language models | 0.001 ms | |
+| 200 of 64 values | 1.4 ms | 0.5 ms |
+| 12 causal masks of 1,024 by 1,024 floats | 13 ms. As bytes it took 20 ms | 9 ms |
+
+Checking a NumPy step's 1,000 arrays takes 0.05 ms, or up to 3 ms if all are new views.
+
 ## Without stack frames
 
 | Read before | In its place |

@@ -9,7 +9,7 @@ from fnmatch import fnmatchcase
 import torch
 
 from headwater.errors import HeadwaterError
-from headwater.pytorch.model.sampled import flat_of, plain
+from headwater.pytorch.model.sampled import plain
 from headwater.pytorch.model.tensors import Inventory, ModelTensor, Role
 
 # The statistics of well-known layers, by how the module of the layer's class or of a parent begins.
@@ -62,6 +62,5 @@ def _is_known_statistic(tensor: ModelTensor) -> bool:
 
 def _differs(now: torch.Tensor, first: torch.Tensor) -> bool:
     """A cast is no change, as by FSDP's mixed precision. Bits find a NaN the same as itself."""
-    return not torch.equal(
-        *(flat_of(x).contiguous().view(torch.uint8) for x in (now, first.to(now)))
-    )
+    bits = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int64}[now.itemsize]
+    return not torch.equal(now.view(bits), first.to(now).view(bits))
