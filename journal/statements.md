@@ -75,4 +75,5 @@ A float64 beyond fp32's range could have had a new type of plain bits, but a run
 
 - **A declared mirror's late rank.** The last steps exist only on a device that the library can't read. A callback would run in the library's thread while the loop uses the device, and could read half a step or swapped weights. Waiting longer is the loop's choice, by `Leave`'s argument.
 - **A site that is hardly faster ends early.** The run's count exists only once a version is made, and until then a small lead and late news look alike. To wait for each count would put the network in every step.
+- **`members` lacks the tokens that were lost with a hub.** If the site ended too, [no machine that knew the count is left](bugs/refused-tokens-vanish.md). Keeping it would make each receipt wait for a disk, and no model depends on it.
 - **A false statement.** A loop that reports a decay of 0, or gives `step` a dict of old arrays, makes a sound loop's calls.

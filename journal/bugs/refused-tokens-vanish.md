@@ -34,3 +34,5 @@ Without the change, the last two are exact, so it was not kept. Counts that only
 outlasts rank 0. Neither was built: they change what is stored and sent, and a reboot would still lose the count.
 
 **Closed** by [counting only what the ledger judged](../only-a-verdict-confirms.md). Sites report nothing, and `members` says how often each hub restarted.
+
+**What is left is [a true limit](../statements.md#true-limits),** which the reference states.

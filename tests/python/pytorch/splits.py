@@ -214,7 +214,7 @@ def train(hubs, on_device=False):
             trainer.step(seed)
             trainer.site.leave(120)
         for hub in hubs if dist.get_rank() == 0 else []:
-            wait_for_the_closing_version(Path(hub["credentials"]).parents[1])
+            wait_for_the_closing_version(Path(hub["credentials"]).parents[3])
         dist.barrier()
 
 
