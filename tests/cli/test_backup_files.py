@@ -1,5 +1,6 @@
 """A backup that a release has stored opens whole, and a bad one is refused by name."""
 
+import json
 import shutil
 
 import numpy as np
@@ -33,6 +34,19 @@ def test_a_stored_backup_starts_a_run_with_all_that_it_had(tmp_path):
         progress = run.join(OpenSite, model, buffers=["statistic"]).progress
         assert (progress.steps, progress.tokens, progress.unit) == (1000, 4000, "tokens")
         assert model["statistic"].all()
+
+
+def test_a_stored_backup_of_format_6_has_its_recipe_and_its_undone_work_too(tmp_path):
+    stored = STORED.with_name("backup-6")
+    expected = json.loads(stored.with_suffix(".json").read_text())
+    with ShapedRun(tmp_path / "run", "", "--from-backup", stored) as run:
+        assert digest_of_export(run.folder) == expected["digest"]
+        assert output("recipe", run.folder) == expected["recipe"]
+        assert back_up(run.folder, tmp_path / "again").values == Saved(0, "", stored).values
+        members = objects("members", run.folder)
+    for key in ("site", "in_model_tokens", "undone_tokens", "quarantine"):
+        assert [each[key] for each in members] == [each[key] for each in expected["members"]]
+    assert sorted(each["undone_tokens"] for each in members) == [0, 100]
 
 
 def test_a_stored_backup_of_format_5_has_its_quarantine_and_its_revocation_too(tmp_path):

@@ -11,6 +11,7 @@ from backups import BACKUP_5_DIGEST
 from safetensors import safe_open
 
 HERE = Path(__file__).resolve().parent
+HUGE = [1e300, -3.5e38]
 HEADWATER = HERE.parents[1] / "build" / "bin" / "headwater"
 
 
@@ -81,7 +82,7 @@ def test_a_run_with_a_wide_count_opens_whole(tmp_path):
         assert '"exact"' not in model.metadata()["headwater.tensors"]
 
 
-@pytest.mark.parametrize("name", ["format-4", "format-5"])
+@pytest.mark.parametrize("name", ["format-4", "format-5", "format-6"])
 def test_a_format_with_chapters_opens_whole(name):
     """stored/make.py made it, and wrote down what another hub's disk gave."""
     command = [HEADWATER, "verify", HERE / "stored" / name, "--json"]
@@ -122,6 +123,40 @@ def test_format_5_has_its_new_fields():
     assert {"slice", "begins_slices", "ends_slices", "restored", "number"} - words == set()
     assert {"drained", "capped", "reported_from"} - words == set()
     assert (HERE / "stored/format-5/held").read_text() == "3"
+
+
+def test_format_6_has_its_new_fields():
+    words = words_in(records_of(HERE / "stored/format-6/chapters/000000.hw"))
+    assert {"revocations", "REVOKED", "frozen", "FROZEN", "accepts_loss"} - words == set()
+    assert {"discounted_tokens", "survey", "batch"} - words == set()
+    assert {"recipe", "ceilings", "schedule", "settings", "required"} - words == set()
+    assert {"largest_step", "step_tokens", "sample_tokens"} - words == set()
+    assert (HERE / "stored/format-6/revoked.copy").exists()
+
+
+def test_format_6_has_a_float64_beyond_the_range_of_fp32(tmp_path):
+    out = tmp_path / "out.safetensors"
+    command = [HEADWATER, "verify", HERE / "stored/format-6-float64", "--export", out]
+    subprocess.run(command, capture_output=True, check=True)
+    with safe_open(out, "numpy") as model:
+        assert model.get_tensor("huge").tolist() == HUGE
+        assert model.get_tensor("mask").tolist() == pytest.approx([-1e30] * 2)
+
+
+def test_format_6_has_the_recipe_of_a_first_site():
+    ledger = records_of(HERE / "stored/format-6-float64/ledger.hw")
+    words = words_in({tag: body for tag, body in ledger.items() if tag > 0})
+    assert {"author", "optimizer", "step_per_rate"} - words == set()
+
+
+def test_format_6_opens_on_a_spare_in_a_run_from_its_backup():
+    disk = HERE / "stored/format-6-spare"
+    found = json.loads(subprocess.check_output([HEADWATER, "verify", disk, "--json"], timeout=60))
+    backup = json.loads((HERE / "stored/backup-6.json").read_text())
+    assert (found["version"], found["digest"]) == (0, backup["digest"])
+    ledger = records_of(disk / "stripe-0/ledger.hw")
+    words = words_in({tag: body for tag, body in ledger.items() if tag > 0})
+    assert {"legacy", "undone_tokens", "recipe"} - words == set()
 
 
 def test_format_5_opens_on_a_spare_that_died_in_its_takeover():
