@@ -15,7 +15,7 @@ namespace {
 
 constexpr std::size_t kStretch = 16;
 // Unrelated masks and flags share all their stretches, since there are so few.
-constexpr std::size_t kLeastDistinct = 8;
+constexpr std::ptrdiff_t kLeastDistinct = 8;
 constexpr std::uint64_t kRowAmount = 64;
 // The relative error that rounding may have on average.
 constexpr double kRounding = 2e-5;
@@ -110,7 +110,8 @@ void Surveyor::Slide(Window& window, std::uint64_t number) {
   if (!IsAmongLeast(mark, stretches_)) return;
   std::array<std::uint64_t, kStretch> sorted{};
   std::ranges::partial_sort_copy(window.numbers, sorted);
-  if (kStretch - std::ranges::unique(sorted).size() >= kLeastDistinct) Keep(mark, stretches_);
+  const auto distinct = std::unique(sorted.begin(), sorted.end()) - sorted.begin();
+  if (distinct >= kLeastDistinct) Keep(mark, stretches_);
 }
 
 void Surveyor::AddExact(std::uint64_t number) { digest_ = Mix(digest_ ^ number); }
