@@ -73,4 +73,24 @@ We first believed any site with no peer. Two old tests showed that this also fre
   Scoring updates on held-out data ranked random gradients above a sound site, and refused a site for its language. Only training the batch again would tell. A known answer would catch faulty arithmetic, but not bad data or a fault that comes and goes.
 - **A loop's own miscounted tokens.** A site with 8 times the batch and one that counts each token 8 times send the same counts, at the same times, in updates of the same size. With a loop's own data, or samples of unstated length, the hub has no other measure.
 - **A small flipped bit in open work.** The open delta changes in every round, so no digest covers it, and a value that is off by a few steps is one that training could have made. Only computing all of it twice would tell.
-  A flip turns a value under 1 either into one under 2, or into one over 1e19. The bound for each block catches the second kind in a model of any size. It catches the first only where steps are small, since sparse rows and whitening need room.
+  A flip turns a usual value either into one under 2, or into one over 1e19. The limit on weights already caught the second kind. The bound for each block catches the first only where steps are small, since sparse rows and whitening need room.
+  So it gains little against single flips. It does keep a model's size from mattering: at 13B values, the bound on the whole would let one value be 56 times as large (calculated).
+
+## Measured
+
+`bench/client/recipes.py` trains a small transformer on real hubs, with default settings. The cells are the export's held-out losses, one for each seed, on a crowded machine. Like runs differ by up to 0.1. Only short runs were made.
+
+| Case | 0.4.0 | With the recipe | The odd site |
+|---|---|---|---|
+| Three sound sites | 2.00, 1.96 | 1.99, 1.97 | |
+| Their schedule jumps to 8 times in an outage | 2.38, 2.32 | 2.37, 2.36 | |
+| One has 15 times the rate from step 100 | 2.10, 2.07 | 2.07, 2.04 | Stopped before that step |
+| One has 100 times the rate in an outage | **3.38, 3.25** | 2.29, 2.29 | Stopped before that step |
+| The first of two has a hundredth of the rate | 4.64, 4.55 | 4.84, 4.76 | The sound one is refused at `join`, with both rates. Nobody raised the ceiling |
+| Sound sites with SGD | 2.34, 2.34 | 2.34, 2.34, 2.33, 2.32 | |
+| One of them has 100 times the loss | 2.44, 2.42 | 2.42, 2.41, 2.41, 2.39 | About 140 updates refused |
+| The stand-in at 500,000 values: the lab's `demo` | 2.088, 2.077 | 2.091, 2.077 | No promise was broken |
+
+**Our wrong guess** was that one largest step would do for a whole schedule. The SGD row's wrong site then ended one of two runs at **3.41**. Its steps were 100 times too large, but at a fiftieth of the rate they fitted the bound, and nothing came after to undo them.
+A stated step now shrinks with the rate, down to an eighth. The bench states 4 times the largest step that we measured, and the manual asks for twice.
+A NumPy or C++ loop tells no rate, so its bound doesn't shrink. Nor does Adam's ceiling, so a site that stays at the peak rate during a decay is caught only by a declared schedule.

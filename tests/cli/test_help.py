@@ -44,6 +44,7 @@ def test_every_example_works(start, tmp_path, monkeypatch):
         "restore",
         "unpin",
         "members",
+        "recipe",
         "accept-loss",
         "quarantine",
         "release",

@@ -224,6 +224,16 @@ TEST(RecipeCheck, AsksForALargestStepOnlyWhereNoneFollowsAndTheRunHasNone) {
   EXPECT_EQ(*sgd.CountStep(1), 2 * kPeak);
 }
 
+TEST(RecipeCheck, AStatedStepShrinksWithTheRateAfterItsPeak) {
+  proto::Recipe own = SiteWith("site", 1, 0).Claim().own();
+  own.set_largest_step(8);
+  RecipeCheck check(own, true);
+  for (const auto& [rate, step] : {std::pair(0.0, 8), {0.1, 8}, {1, 8}, {0.5, 4}, {0, 1}, {1, 8}}) {
+    ASSERT_TRUE(check.BeforeStep("AdamW", rate).ok());
+    EXPECT_EQ(*check.CountStep(1), step) << rate;
+  }
+}
+
 TEST(Recipe, RefusesFiguresAndTextsThatNoRecipeHas) {
   const auto is_refused = [](const std::function<void(proto::Recipe&)>& change) {
     proto::Recipe recipe;

@@ -1,9 +1,11 @@
 """Nothing of a huge step reaches a version, though its hub crashes before it can refuse that."""
 
 import signal
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
+from headwater import RefusedError
 from local_run import PATIENCE_S, LocalRun, step_until
 from open_site import OpenSite
 
@@ -39,3 +41,15 @@ def test_a_huge_step_stays_out_after_a_crash(tmp_path, size, is_lost):
         )
         site.leave(PATIENCE_S)
         assert run.exported()["w"].std() < 0.05
+
+
+def test_one_block_is_bounded_though_the_whole_update_of_a_large_model_has_room(tmp_path):
+    """The whole may have a length of 1.5 x 4,096 steps, and a block one of 1.5 x 2,048."""
+    with LocalRun(tmp_path / "run", regions=["north"]) as run:
+        for values, refusal in ((1, "a part of it is 1.63 times"), (2500, "")):
+            weights = np.zeros(1 << 24, np.float32)
+            site = run.join(OpenSite, {"w": weights}, largest_step=1e-4)
+            weights[: values * 4096 : 4096] += 0.5 / values**0.5
+            site.step(1)
+            with pytest.raises(RefusedError, match=refusal) if refusal else nullcontext():
+                site.leave(PATIENCE_S)

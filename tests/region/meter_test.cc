@@ -357,7 +357,9 @@ TEST_F(MeterTest, SoDoesItIfTheCapWasRemovedWhileTheHubWasDown) {
   peers.clear();
   Restart(/*capped_deltas=*/10);
   EXPECT_EQ(Train(1).tokens, 1024);
-  EXPECT_EQ(Train(1, kMiscount).tokens, 1024);
+  Work next_launch = kMiscount;
+  next_launch.session = 2;
+  EXPECT_EQ(Train(1, next_launch).tokens, 1024);
 }
 
 TEST_F(MeterTest, AJumpThatWasAbsurdBeforeACapStillIsAfterIt) {

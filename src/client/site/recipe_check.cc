@@ -26,6 +26,8 @@ constexpr double kStepsOff = 16;
 constexpr double kWorthTelling = 1.25;
 // A loop may make a few steps before the run's step, and so its rate, first moves.
 constexpr std::uint64_t kFirstSteps = 4;
+// A stated step shrinks with the rate, down to this share, since not all of a step may follow it.
+constexpr double kLeastShare = 1.0 / 8;
 
 Error Stopped(std::string message) { return {ErrorCode::kRefused, std::move(message)}; }
 
@@ -104,7 +106,12 @@ double RecipeCheck::LargestOwnStep() const {
   for (const Ceiling& each : own_.ceilings())
     follows += each.step_per_rate() * std::max(each.rate(), CourseOf(each.optimizer()).reached);
   const double stated = run_.largest_step() > 0 ? run_.largest_step() : OwnStatedStep();
-  return std::max(follows, stated == 0 && StatesSteps() ? LargestStep(run_) : stated);
+  if (!StatesSteps()) return std::max(follows, stated);
+  // Late in a decay, a far too large step would pass for one at the peak rate.
+  double share = courses_.empty() ? 1 : kLeastShare;
+  for (const auto& [optimizer, course] : courses_)
+    share = std::max(share, course.reached > 0 ? course.last / course.reached : 1);
+  return std::max(follows, share * (stated == 0 ? LargestStep(run_) : stated));
 }
 
 RecipeCheck::Course RecipeCheck::CourseOf(const std::string& optimizer) const {
@@ -226,6 +233,7 @@ Status RecipeCheck::BeforeStep(const std::string& optimizer, double rate) {
   Course& course = courses_[optimizer];
   course.last_at = std::max(Now(), static_cast<double>(steps_));
   if (course.steps++ == 0) std::tie(course.first, course.last_progress) = {rate, progress_};
+  course.last = rate;
   may_change_ |= rate > course.reached || runs.has_rising();
   if (rate > course.reached) {
     course.reached = rate;

@@ -53,7 +53,8 @@ class RecipeCheck {
   // One optimizer's steps so far.
   struct Course {
     std::uint64_t steps = 0;
-    double first = 0;
+    double first = 0;  // These two are rates.
+    double last = 0;
     double reached = 0;  // The highest rate, and the run's step then.
     double reached_at = 0;
     double last_at = 0;
