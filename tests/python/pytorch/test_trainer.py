@@ -169,7 +169,7 @@ def test_a_drawn_second_phase_has_the_rates_of_the_same_job_alone(run, seed):
         step_until(lambda: watcher.progress.steps == 10)
     alone, resumed = (drawn_job(run, random.Random(f"second {seed}"), 10) for _ in range(2))
     alone.trainer.remove_callback(alone.callback)
-    headwater_command("recipe", run.folder, f"--rate={resumed.trainer.args.learning_rate}")
+    headwater_command("recipe", run.folder, "--rate=2e-3")  # A phase may have 20 times the last's.
     resumed.train(resume_from_checkpoint=str(checkpoint))
     assert resumed.rates == pytest.approx(alone.train().rates)
 
