@@ -147,7 +147,7 @@ Status AnyHub::Submit(std::list<proto::Order> orders, Duration patience, const O
   std::string cause;
   while (!orders.empty()) {
     const std::size_t open = orders.size();
-    const Status moved = Await(Clock::now() + patience, [&]() -> Result<bool> {
+    Status moved = Await(Clock::now() + patience, [&]() -> Result<bool> {
       const Result<std::string> said = Repeat(orders);
       if (!said.ok() && said.error().code != ErrorCode::kUnavailable) return said.error();
       if (orders.size() < open) return true;
