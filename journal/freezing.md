@@ -23,5 +23,7 @@ A hub's refusals used to reach the books with its next delta, and a frozen run m
 - The hub goes on calling sites and refuses everything. The last round before `resume` still gets through, and the sites' logs fill.
 - `resume` makes a version, and all work from before it is void. That is exact, but it is a restore, and the operator can repeat the restore before `resume` where it is wanted.
 
+**Result.** In the same trial, the loss is 1.84 after the restore, and 1.84 after both sites have left. Their `leave` fails, and the books list 233 steps as lost.
+
 **Checks.** The simulator freezes every second drain, and requires that no frozen region's delta is applied. Its checker derives the freeze of a restore by itself.
 `Drains.NoWorkIsAppliedFromAFreezeUntilItsEnd` has deltas in cuts, on their way and in a hub that hears nothing. `test_freezing.py` has real sites that leave, one of them after all hubs have crashed.

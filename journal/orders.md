@@ -19,4 +19,4 @@ Restores and votes must not be renewed, or two operators' commands would act twi
 **What changed beside that.** A drain names the regions to change, where it used to name the whole new set, so two drains of different regions no longer need each other's result.
 The leader takes quarantines from all reports into one manifest, one for each member. No manifest changed, and no Spin model covers orders: the change of voters itself is untouched.
 
-**What it saved.** Less than the 300 lines that we had guessed, since each kind keeps its checks and their messages. The tests of the commands pass unchanged.
+**What it saved.** Only about 20 lines, where we had guessed 300, since each kind keeps its checks and their messages. The gain is that a new kind needs no path of its own. The tests of the commands pass unchanged.
