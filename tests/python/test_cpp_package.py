@@ -14,7 +14,7 @@ def test_the_example_builds_with_find_package_and_trains(run, tmp_path):
     output = subprocess.check_output([build / "fit", *run.options().values()], text=True)
     # A program of an earlier release must not load this library, whose classes have changed.
     needed = subprocess.check_output(["readelf", "--dynamic", build / "fit"], text=True)
-    assert "[libheadwater.so.0.4]" in needed
+    assert "[libheadwater.so.0.5]" in needed
     assert 0.7 < float(output.split()[-1]) < 1.1
 
 
