@@ -18,9 +18,6 @@ constexpr std::uint32_t kMaxShards = 1 << 16;
 constexpr std::uint64_t kScrubBytes = std::uint64_t{1} << 20U;
 // To pass over a shard that is no larger would save nothing.
 constexpr std::uint64_t kSmallShardBytes = 4096;
-// A whole model is synced in up to so many parts as it is written. One sync of it all would take a
-// sound disk so long that it would pass for hung, and could hold up the syncs of other files.
-constexpr std::uint32_t kSyncsOfAModel = 32;
 // A shard's tag is its number.
 constexpr std::uint64_t kIdTag = TagFromTop(1);
 constexpr std::uint64_t kMarkTag = TagFromTop(2);
@@ -85,9 +82,9 @@ struct DiskPayloads::Payload {
   // doesn't wait for an fsync.
   std::mutex writing;
   std::unique_ptr<File> writer;
-  std::uint64_t end = 0;      // Of the file that is being written, or was sealed.
-  bool closed = false;        // Removed, or its fsync failed.
-  std::uint32_t written = 0;  // Shards, into that file.
+  std::uint64_t end = 0;        // Of the file that is being written, or was sealed.
+  bool closed = false;          // Removed, or its fsync failed.
+  SyncPace::Unsynced unsynced;  // Only of a checkpoint, or of version 0.
 
   std::mutex mutex;  // Changing the fields below takes both locks.
   std::vector<std::optional<Place>> shards;
@@ -303,6 +300,7 @@ Status DiskPayloads::Put(const PayloadId& id, std::uint32_t shard, ByteView byte
 Result<ShardPlace> DiskPayloads::Write(Payload& payload, const RecordHeader& header,
                                        ByteView bytes) {
   if (!payload.writer) HW_TRY(Create(payload));
+  if (sync_pace_.IsDue(payload.unsynced, payload.id.shards)) HW_TRY(SyncWritten(payload));
   const std::uint64_t offset = payload.end + sizeof(header);
   Status written = payload.writer->Write(payload.end, ViewOf(header));
   if (written.ok()) written = payload.writer->Write(offset, bytes);
@@ -314,14 +312,21 @@ Result<ShardPlace> DiskPayloads::Write(Payload& payload, const RecordHeader& hea
     return written.error();
   }
   payload.end = offset + bytes.size();
-  const std::uint32_t part = (payload.id.shards + kSyncsOfAModel - 1) / kSyncsOfAModel;
-  const bool is_model = !step || payload.id.version == 0;
-  if (is_model && ++payload.written % part == 0 && payload.written < payload.id.shards) {
-    const Status synced = payload.writer->Sync();
-    payload.closed = !synced.ok();
-    HW_TRY(synced);
+  if (!step || payload.id.version == 0) {
+    payload.unsynced.bytes += bytes.size();
+    ++payload.unsynced.shards;
   }
   return Place{offset, bytes.size(), header.digest};
+}
+
+Status DiskPayloads::SyncWritten(Payload& payload) {
+  const Instant began = Clock::now();
+  const Status synced = payload.writer->Sync();
+  payload.closed = !synced.ok();
+  HW_TRY(synced);
+  const SyncPace::Unsynced part = std::exchange(payload.unsynced, {});
+  if (part.shards > 0) sync_pace_.OnSync(part, Clock::now() - began);
+  return {};
 }
 
 // It stands at both ends of the file, since the shards are of no use without it.
@@ -387,7 +392,7 @@ Status DiskPayloads::Sync(Payload& payload) {
   HW_TRY(payload.writer->Write(payload.end, label));
   payload.end += label.size();
   HW_TRY(payload.writer->Truncate(payload.end));
-  HW_TRY(payload.writer->Sync());
+  HW_TRY(SyncWritten(payload));
   {
     const std::lock_guard lock(payload.mutex);
     HW_TRY(files_.Rename(PathOf(name, false), PathOf(name, true)));

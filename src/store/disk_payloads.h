@@ -10,6 +10,7 @@
 
 #include "store/records.h"
 #include "store/storage.h"
+#include "store/sync_pace.h"
 
 namespace headwater {
 
@@ -78,6 +79,8 @@ class DiskPayloads final : public PayloadStore {
   Result<ShardPlace> Write(Payload& payload, const RecordHeader& header, ByteView bytes);
   Status Rewrite(const Path& path, const Payload& found);
   Status Create(Payload& payload);
+  // After a failure the payload is given up, since a later sync would say nothing of these bytes.
+  Status SyncWritten(Payload& payload);
   Status Sync(Payload& payload);
   std::shared_ptr<Payload> Find(const Digest& name);
   std::shared_ptr<Payload> FindOrAdd(const PayloadId& id);
@@ -89,6 +92,7 @@ class DiskPayloads final : public PayloadStore {
   const Access access_;
   std::vector<std::string> damage_;
   std::atomic<std::uint64_t> checkpoint_bytes_ = 0;  // Zero until a payload has shown it.
+  SyncPace sync_pace_;
 
   std::mutex mutex_;  // Guards the map, and is never held across a call to the disk.
   std::map<Digest, std::shared_ptr<Payload>> payloads_;

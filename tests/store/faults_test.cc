@@ -125,12 +125,33 @@ TEST(Payloads, AModelIsSyncedInPartsAndAFailedPartGivesItUp) {
     PayloadStore& payloads = (*store)->payloads();
     const PayloadId id{DigestOf(AsBytes("model")), PayloadKind::kCheckpoint, 7, 128};
     int syncs = 0;
-    disk.fails = [&](std::string_view call) { return call == "sync" && ++syncs == 9 && fails; };
+    disk.fails = [&](std::string_view call) { return call == "sync" && ++syncs == 1 && fails; };
     for (std::uint32_t shard = 0; shard < id.shards; ++shard)
-      EXPECT_EQ(payloads.Put(id, shard, AsBytes("values")).ok(), !fails || shard < 35) << shard;
-    EXPECT_EQ(syncs, fails ? 9 : 31);
+      EXPECT_EQ(payloads.Put(id, shard, AsBytes("values")).ok(), !fails || shard < 4) << shard;
+    EXPECT_GE(syncs, 1);
     EXPECT_EQ(payloads.Seal(id.name).ok(), !fails);
   }
+}
+
+TEST(SyncPace, PartsGrowToWhatTheDiskSyncsInASecond) {
+  const auto syncs = [](SyncPace& pace, double latency_s, double bytes_per_s) {
+    constexpr std::uint32_t kShards = 64;
+    int count = 0;
+    SyncPace::Unsynced part;
+    for (std::uint32_t shard = 1; shard <= kShards; ++shard) {
+      part = {part.bytes + 100'000'000, part.shards + 1};
+      if (shard < kShards && !pace.IsDue(part, kShards)) continue;
+      pace.OnSync(part, FromSeconds(latency_s + static_cast<double>(part.bytes) / bytes_per_s));
+      part = {};
+      ++count;
+    }
+    return count;
+  };
+  SyncPace pace;
+  EXPECT_EQ(syncs(pace, 0.2, 1e12), 4);
+  SyncPace ordinary;
+  EXPECT_EQ(syncs(ordinary, 0.005, 250e6), 22);
+  EXPECT_EQ(syncs(ordinary, 5, 1e12), 32);
 }
 
 }  // namespace
