@@ -15,10 +15,10 @@ from local_run import step_until
 from open_site import OpenSite
 
 
-def join_rank(half, rank, hub, credentials, name):
+def join_rank(half, rank, hub, credentials):
     native = _native.Site()
     native.add("w", (256,), False, [], half, 128 * rank, TYPES["float32"])
-    return Site(native, find_settings(hub, credentials, name, None), False, rank, 2)
+    return Site(native, find_settings(hub, credentials, None, None), False, rank, 2)
 
 
 def test_a_rank_learns_its_updates_fate_though_its_hub_and_its_peer_ended(voting_run):
