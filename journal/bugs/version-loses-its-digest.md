@@ -13,12 +13,14 @@ The hub answered with zeros, as for a version from before digests were recorded,
 - A hub starts from a checkpoint that passes over no unattested version, if it has the steps. It keeps such a checkpoint until the ledger has caught up, for 16 versions at most.
 - No reader skips its check any more. If the hub has no digest, the reader takes it from a first read, and checks each further read against that.
 
-The second part is needed because the ledger can still have a gap. A leader that is far behind attests only the versions that a majority happened to report.
-The simulator showed one such gap in 340 seeds. `Digests.KnownBugEveryVersionHasOneUnderALeaderThatIsFarBehind` loses a tenth of the messages under such a leader, and is expected to fail. Such a version is checked against a second computation of its hub, and not against a majority's.
+The ledger could still have a gap, since a leader that is far behind attested only the versions that a majority happened to report. The simulator showed one in 340 seeds, and 5 in 8 runs that lost a tenth of the messages under such a leader.
+Reports now also list the digests since the leader's last agreed version, up to 7, which is usually none. Those runs then have no gap.
 
-**Turned down.** Reports that list every unattested digest would close most of those gaps, but not one that a hub sleeps through. Taking one voter's word, once a later version of its has matched, needs proof that it loaded nothing between. A wrong digest in the ledger would have every hub rebuild for ever, which is worse than none. An errand in which the hub computes the digest
+The second part stays for versions that no majority computed, as when voters load a later checkpoint instead. No majority's digest exists then.
+
+**Turned down.** Taking one voter's word, once a later version of its has matched, needs proof that it loaded nothing between. A wrong digest in the ledger would have every hub rebuild for ever, which is worse than none. An errand in which the hub computes the digest
 would make `hold` fail or wait for minutes with a large model.
 
-**Tests.** `Digests.EveryVersionHasOneAfterAllHubsHaveCrashed`, which was expected to fail, and `ReaderTest.AVersionThatTheLedgerHasNoDigestForIsCheckedAgainstAFirstRead`. The finder's script passes.
+**Tests.** `Digests.EveryVersionHasOneAfterAllHubsHaveCrashed`, and `Digests.EveryVersionHasOneUnderALeaderThatIsFarBehind`, which were expected to fail, and `ReaderTest.AVersionThatTheLedgerHasNoDigestForIsCheckedAgainstAFirstRead`. The finder's script passes.
 
 **Cost.** A start within about two versions of a checkpoint replays from the one before. A version without a digest in the ledger is sent twice.

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "history/scripted_run.h"
-#include "main/known_bug.h"
 
 namespace headwater::sim {
 namespace {
@@ -26,7 +25,7 @@ TEST(Digests, EveryVersionHasOneAfterAllHubsHaveCrashed) {
   EXPECT_EQ(unknown, 0);
 }
 
-TEST(Digests, KnownBugEveryVersionHasOneUnderALeaderThatIsFarBehind) {
+TEST(Digests, EveryVersionHasOneUnderALeaderThatIsFarBehind) {
   int unknown = 0;
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
     ScriptedRun run({.seed = seed});
@@ -43,7 +42,7 @@ TEST(Digests, KnownBugEveryVersionHasOneUnderALeaderThatIsFarBehind) {
     for (std::uint64_t version = 0; version + 2 < run.version(); ++version)
       unknown += run.ledger().Attested(version) ? 0 : 1;
   }
-  KnownBug([&] { EXPECT_EQ(unknown, 0); });
+  EXPECT_EQ(unknown, 0);
 }
 
 }  // namespace

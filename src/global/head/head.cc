@@ -24,6 +24,7 @@ constexpr Duration kSeekEvery = 50ms;
 constexpr Duration kLogVersionEvery = 60s;
 // A hub further behind than this needs its link for catching up.
 constexpr std::uint64_t kMostVersionsBehind = 2;
+constexpr std::uint64_t kMostDigestsReported = 7;  // With `applied`, as many as the leader keeps.
 
 }  // namespace
 
@@ -416,6 +417,15 @@ proto::Report Head::MakeReport() {
     return report;
   }
   report.set_voting(agreement_.voting());
+  if (report.voting() && agenda_.has_agreed()) {
+    const std::uint64_t first =
+        std::max(context_.ledger.tip().attested, agenda_.agreed().number() + 1);
+    const std::uint64_t end = report.applied().number();
+    for (std::uint64_t number = std::max(first, end - std::min(end, kMostDigestsReported));
+         number < end; ++number) {
+      if (const auto own = lockstep_.Computed(number)) *report.add_computed() = ToProto(*own);
+    }
+  }
   report.set_bytes_per_s(static_cast<float>(link_bytes_per_s()));
   report.set_current(current_);
   report.set_leaving(departure_.begun());

@@ -56,11 +56,11 @@ void Leading::CarryOut(Coordinator::Effects effects, const Own& own) {
 void Leading::OnReport(RegionId from, const proto::Report& report) {
   if (!coordinator_) return;
   coordinator_->OnReport(from, report, context_.now());
-  const std::optional<Attestation>& agreed = coordinator_->agreed();
-  if (!agreed || (!agreed_.empty() && agreed->version.number <= agreed_.back().version.number))
-    return;
-  agreed_.push_back(*agreed);
-  if (agreed_.size() > kAgreedKept) agreed_.pop_front();
+  for (const Attestation& agreed : coordinator_->agreed_lately()) {
+    if (agreed_.empty() || agreed.version.number > agreed_.back().version.number)
+      agreed_.push_back(agreed);
+  }
+  while (agreed_.size() > kAgreedKept) agreed_.pop_front();
 }
 
 bool Leading::OnOwnReport(const proto::Report& report) {

@@ -23,6 +23,7 @@ std::string NewsIn(proto::Report report) {
   report.clear_relayed();
   report.clear_uptime_s();
   report.clear_applied();
+  report.clear_computed();
   report.clear_whole_at();
   report.clear_revision();
   report.clear_demand();

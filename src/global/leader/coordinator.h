@@ -65,6 +65,9 @@ class Coordinator {
 
   [[nodiscard]] Ballot ballot() const { return ballot_; }
   [[nodiscard]] const std::optional<Attestation>& agreed() const { return roster_.agreed(); }
+  [[nodiscard]] const std::deque<Attestation>& agreed_lately() const {
+    return roster_.agreed_lately();
+  }
   // Whether versions wait for the ledger to record the newest one's digest.
   [[nodiscard]] bool awaits_digest() const { return restore_ == RestoreStage::kAwaitsDigest; }
   // That digest by the hubs that have it, if a majority is too far behind to be waited for.

@@ -85,8 +85,11 @@ bool HubRoster::Take(RegionId region, const proto::Report& report, Instant now) 
                      member.step_s[0] > 0 ? member.step_s[0] : kUnknownStepS};
     member.tokens_per_s = {static_cast<double>(delta.tokens()) / seconds, member.tokens_per_s[0]};
   }
-  if (report.has_applied() && report.voting())
+  if (report.has_applied() && report.voting()) {
+    for (const proto::Version& earlier : report.computed())
+      CompareDigests(region, AttestationOf(earlier));
     CompareDigests(region, AttestationOf(report.applied()));
+  }
   return !same_process;
 }
 
@@ -207,7 +210,9 @@ void HubRoster::CompareDigests(RegionId region, const Attestation& applied) {
     if (computed.momentum == applied.momentum) ++in_both;
   }
   const std::size_t half = replicas_.size() / 2;
-  if (in_weights > half) agreed_ = in_both > half ? applied : Attestation{applied.version};
+  if (in_weights > half)
+    agreed_ = agreed_lately_.emplace_back(in_both > half ? applied : Attestation{applied.version});
+  if (agreed_lately_.size() > kDigestsKept) agreed_lately_.pop_front();
   if (digests_.size() > kDigestsKept) digests_.erase(digests_.begin());
 }
 

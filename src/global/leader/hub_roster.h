@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <vector>
@@ -67,6 +68,8 @@ class HubRoster {
   // The newest version whose digest a majority of replicas computed alike. It has the momentum's
   // too, if a majority agrees on that as well.
   [[nodiscard]] const std::optional<Attestation>& agreed() const { return agreed_; }
+  // That one and a few before it, in order. One report may bring several.
+  [[nodiscard]] const std::deque<Attestation>& agreed_lately() const { return agreed_lately_; }
 
  private:
   struct Member {
@@ -96,6 +99,7 @@ class HubRoster {
   AwakeClock clock_;
   std::map<std::uint64_t, std::map<RegionId, Attestation>> digests_;  // By version.
   std::optional<Attestation> agreed_;
+  std::deque<Attestation> agreed_lately_;
 };
 
 }  // namespace headwater
