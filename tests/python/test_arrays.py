@@ -245,7 +245,7 @@ def test_a_credential_of_another_run_is_refused(run, tmp_path):
 )
 def test_bad_input_is_named_at_once(tmp_path, arrays, options, complaint):
     with pytest.raises(headwater.HeadwaterError, match=complaint):
-        LocalRun(tmp_path / "run").join(OpenSite, arrays, **options)
+        OpenSite(arrays, **LocalRun(tmp_path / "run").options() | options)
 
 
 def test_a_recorded_step_begins_after_the_merge_before_it(run, tmp_path, monkeypatch):
