@@ -38,6 +38,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | [rule-safety](rule-safety.md) | The default rule on other models, optimizers and rates |
 | [noise-that-grows](noise-that-grows.md) | The codec's noise under a user's rule, decay as a factor, and closing on the regions' models |
 | [residuals](residuals.md) | What went once the codecs held back only noise, and what thin links get in place of few bits |
+| [long-runs](long-runs.md) | The gap to Muon after 800 and 3,200 steps, and the tuning of both sides |
 | [muon](muon.md) | The gap to tuned AdamW and Muon on a real vocabulary, and the embedding's rate |
 | [mixtures](mixtures.md) | Mixtures of experts, with a router's bias at each site |
 | [closing-version](closing-version.md) | How a run ends, so that its export holds the last work |

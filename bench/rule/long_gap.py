@@ -1,5 +1,5 @@
 """Prints how many tokens two transformers need under the rule, over those that synchronous Muon
-needs for the same loss. It needs `make all` and dict-gcide. Each run takes about ten minutes of
+needs for the same loss. It needs `make all` and dict-gcide. Each run takes about seven minutes of
 one core. Results are kept in build/, so a change of the rule repeats only Headwater's runs."""
 
 import argparse
@@ -59,11 +59,11 @@ CANDIDATES = {
 }
 # The best candidate for each length, as --tune prints it. journal/long-runs.md has their losses.
 TUNED = {
-    ("T", "muon"): (1, 0, 0, 0, 0, 0, 0),
-    ("T", "adamw"): (0, 0),
-    ("T", "headwater"): (0, 0),
-    ("D", "muon"): (0, 0, 0, 0, 0, 0, 0),
-    ("D", "adamw"): (0, 0),
+    ("T", "muon"): (2, 2, 2, 2, 2, 2, 2),
+    ("T", "adamw"): (1, 1),
+    ("T", "headwater"): (0, 1),
+    ("D", "muon"): (3, 3, 3, 3, 3, 3, 3),
+    ("D", "adamw"): (1, 2),
     ("D", "headwater"): (0, 0),
 }
 
