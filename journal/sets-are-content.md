@@ -71,3 +71,14 @@ A later phase can't know the count at its start, so it gets a set of its own, wh
 
 To reshuffle such data, the callback added up to 2^30 to the epoch. TRL's sampler replays one shuffle for each epoch, and so took hours to begin. The callback now changes a sampler's `seed` or `generator`.
 A sampler with neither still gets the large epoch, since all sites would otherwise train the same rows in the same order.
+
+## Two ways in which a Trainer's step differed from its tickets
+
+An independent test found both.
+
+**A collator dropped rows,** and they counted as done. To find the dropped rows by collating again without each would cost a batch's square, and would disturb a collator that has state.
+So the callback only checks, and raises an error. A batch passes if a field has an entry for each row, or a multiple of that, or if it holds each row's first eight numbers.
+Rows that share no field with the batch give no evidence. They are refused if the batch has from two entries to one fewer than its rows, as when unreadable pictures are left out.
+
+**A callback ended an epoch between two micro-batches.** The Trainer keeps those gradients for its next step, and the run had taken the samples back. To clear the gradients would be exact,
+but DeepSpeed and FSDP keep some where `zero_grad` doesn't reach. The next step now doubts those samples, so the ledger lists them as repeats.

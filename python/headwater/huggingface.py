@@ -59,7 +59,8 @@ class HeadwaterCallback(TrainerCallback):
 
     Members share a data set if it has the same content. `data` describes the set in place of that,
     or is False to leave the order to the Trainer's own sampler. If it was given `passes`, the job
-    also ends with the last of those.
+    also ends with the last of those. `packs` says that the collator keeps every row, though its
+    batch doesn't show that.
     """
 
     def __init__(
@@ -68,6 +69,7 @@ class HeadwaterCallback(TrainerCallback):
         durable_within_s: float = 0,
         start_step: int = 0,
         data: Data | Literal[False] | None = None,
+        packs: bool = False,
         **options: Any,
     ) -> None:
         for name in (name for name in WRAPPED if not hasattr(Trainer, name)):
@@ -85,7 +87,7 @@ class HeadwaterCallback(TrainerCallback):
         self._own_start: int | None = None  # The Trainer's step, if the job makes its own epochs.
         _watch_schedulers()
         self.site: TorchSite | None = None
-        self._hub = hub
+        self._hub, self._packs = hub, packs
         self._durable_within_s = durable_within_s
         self._start_step = start_step
         self._options = options
@@ -248,6 +250,8 @@ class HeadwaterCallback(TrainerCallback):
                 self._epochs = Epochs(site, self._leased, self._trainer, epochs, self._start_step)
                 self._last_step = self._epochs.steps
         if (leased := self._leased) and leased.is_leased:
+            if not self._packs:
+                leased.check_collator()
             self._wrap("_run_epoch", partial(self._run_leased_epoch, leased))
             self._wrap("get_batch_samples", partial(self._get_leased_batches, leased))
         else:
@@ -356,7 +360,7 @@ class HeadwaterCallback(TrainerCallback):
         method(**named | {"steps_trained_in_current_epoch": 0})
 
     def _get_leased_batches(self, leased: LeasedLoader, *given: Any, **named: Any) -> object:
-        found = leased.read_step(*given, **named)
+        found = leased.read_step(len(self._batches), *given, **named)
         if self._resumed_in_epoch:  # The loader has drawn a random number as it began.
             self._trainer._load_rng_state(self._resumed_in_epoch)
             self._resumed_in_epoch = None

@@ -1,15 +1,19 @@
 """A Trainer's epochs are those of the whole run."""
 
+from collections import Counter
 from pathlib import Path
 
 import pytest
 import torch
 from command import objects
 from headwater import Data, HeadwaterError, RefusedError
+from headwater.pytorch.feeding.collators import Checked
 from headwater.pytorch.feeding.reseeding import reshuffle
 from local_run import headwater_command, output_of, step_until
 from loops import Climber
 from test_trainer import LENGTH, Job, stop_after
+from torch.nn.utils.rnn import pad_sequence
+from transformers import DataCollatorWithFlattening, default_data_collator
 
 
 def job_of(run, rows=160, epochs=1, batch=8, **more):
@@ -104,3 +108,54 @@ def test_a_sampler_with_a_seed_gets_another_seed_and_the_true_epoch():
         sampler.set_epoch(3)
     assert [each.epoch for each in samplers] == [3, 3]
     assert len({42, *(each.seed for each in samplers)}) == 3
+
+
+@pytest.mark.parametrize("workers", [0, 1])
+def test_a_collator_that_drops_a_row_is_stopped_before_the_row_is_done(run, workers):
+    def job(**options):
+        made = job_of(run, 80, options=options, dataloader_num_workers=workers)
+        made.trainer.data_collator = lambda rows: default_data_collator(rows[1:])
+        return made
+
+    with pytest.raises(HeadwaterError, match=r"was given 8 rows.*packs=True"):
+        (stopped := job()).train()
+    stopped.callback.site.close()
+    assert not stopped.rates
+    assert len(job(packs=True).train().rates) == 10
+
+
+def test_collators_that_pack_pass_and_those_that_drop_do_not():
+    def bins(rows):
+        packed = [torch.cat([x["input_ids"] for x in rows[at::2]]) for at in range(2)]
+        return {"input_ids": pad_sequence(packed, batch_first=True)}
+
+    def time_first(rows):
+        return {"input_ids": pad_sequence([x["input_ids"] for x in rows])}
+
+    def pairs(rows):
+        return {"both": torch.zeros(2 * len(rows), 3)}
+
+    def cut(rows):
+        return flattening([{"input_ids": x["input_ids"][:10]} for x in rows])
+
+    def pictures(rows):
+        return {"pixels": torch.zeros(len(rows), 3)}
+
+    flattening = DataCollatorWithFlattening()
+    rows = [{"input_ids": torch.arange(100 * n, 101 * n + 8)} for n in range(1, 6)]
+    for collate in flattening, bins, time_first, cut, pictures, pairs:
+        Checked(collate)(rows)
+        if collate is not pairs:
+            with pytest.raises(HeadwaterError, match="doesn't show them all"):
+                Checked(lambda rows, collate=collate: collate(rows[:2] + rows[3:]))(rows)
+
+
+def test_gradients_that_outlast_an_epochs_early_end_are_listed_as_repeats(plain_run):
+    job, ends = job_of(plain_run, 240, gradient_accumulation_steps=3), iter([0, 0, 0, 1, 1])
+    job.on_substep_end = lambda _, __, control, **___: setattr(
+        control, "should_epoch_stop", next(ends, 0)
+    )
+    rows = job.train().model.rows
+    [data] = objects("data", plain_run.folder)
+    assert ({*rows}, data["passes_done"]) == ({*range(240)}, 1)
+    assert data["repeats"] >= sum(count > 1 for count in Counter(rows).values()) > 0

@@ -16,6 +16,7 @@ from headwater.data import Data
 from headwater.errors import HeadwaterError, RefusedError
 from headwater.events import say
 from headwater.pytorch.feeding.chunks import rows_of
+from headwater.pytorch.feeding.collators import Checked
 from headwater.pytorch.feeding.stream_files import StreamFiles
 from headwater.pytorch.site import TorchSite
 from headwater.samples.content import Content, content_of, digest_in_worker
@@ -48,6 +49,7 @@ class Feed:
         self._original, self.supply, self._take, self._size = original, supply, take, size
         self._ahead: deque[Any] = deque()  # The loop has yet to get them.
         self._stubs = NO_STUBS  # Theirs.
+        self._named = self._kept = NO_STUBS  # The last step's, and those of earlier gradients.
         self._is_for_step = self._has_begun = self._was_read = self.has_one_iterator = False
 
     def __iter__(self) -> Iterator[Any]:
@@ -72,9 +74,13 @@ class Feed:
         finally:
             self._is_for_step = False
 
-    def receive(self, batches: int) -> None:
+    def receive(self, batches: int, unstepped: int) -> None:
+        """The gradients still hold so many `unstepped` batches, which the run has taken back."""
         if batches and not self._was_read:
             raise HeadwaterError(f"the Trainer's batches don't come from its loader; {TURN_OFF}")
+        earlier = np.concatenate([self._kept, self._named])
+        self._kept = earlier[: unstepped * self._size]
+        self.supply.doubt(self._kept)
         count = batches * self._size
         stubs, self._stubs = self._stubs[:count], self._stubs[count:]
         for _ in stubs:
@@ -82,6 +88,7 @@ class Feed:
         if len(stubs) < count:  # Accelerate may have filled the last batch with repeats.
             self.supply.doubt(stubs)
         self.supply.register.name(stubs)
+        self._named = stubs
 
     def _read(self) -> Iterator[Any]:
         yield from [*self._ahead]  # The last epoch's loader had taken them.
@@ -192,12 +199,18 @@ class LeasedLoader:
         """Of the set's first site, or zero. Every rank must ask."""
         return self._site._ranks.most(self._feed.supply.progress[1] if self._feed else 0)
 
+    def check_collator(self) -> None:
+        if self._feed and self._loader.batch_sampler is not None:
+            self._replace(self._loader, collate_fn=Checked(self._loader.collate_fn))
+
     def begin_epoch(self) -> None:
         self._batches = None
         if self._feed:
             self._feed.begin_epoch()
 
-    def read_step(self, read: Callable[..., Any], *given: Any, **named: Any) -> object:
+    def read_step(
+        self, unstepped: int, read: Callable[..., Any], *given: Any, **named: Any
+    ) -> object:
         """Calls `read`, which takes an iterator first, and gives one step's batches first."""
         with self._feed.for_step() if self._feed else nullcontext():
             if self.has_end:
@@ -205,7 +218,7 @@ class LeasedLoader:
             else:
                 found = read(*given, **named)
             if self._feed:
-                self._feed.receive(len(found[0]))
+                self._feed.receive(len(found[0]), unstepped)
             return found
 
     def _read_until_end(

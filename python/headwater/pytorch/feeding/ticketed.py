@@ -84,7 +84,7 @@ class Reader:
         if not len(ticket):
             return ticket, None
         batch = self._collate(rows)
-        if self._counts and not _has_length(batch, len(ticket)):
+        if self._counts and not has_length(batch, len(ticket)):
             raise HeadwaterError(
                 f"collate_fn was given {len(ticket)} rows, beginning with sample "
                 f"{ticket.stubs[0, INDEX]}, and nothing in its batch has that length. To drop "
@@ -94,7 +94,7 @@ class Reader:
         return ticket, batch
 
 
-def _has_length(batch: Any, count: int, depth: int = 4) -> bool:
+def has_length(batch: Any, count: int, depth: int = 4) -> bool:
     """Whether the batch, or one of its fields, has an entry for each row."""
     if not depth:
         return False
@@ -105,6 +105,6 @@ def _has_length(batch: Any, count: int, depth: int = 4) -> bool:
         are_shorter_fields = len(lengths) == 1 and () < lengths.pop() < (count,)
         if len(batch) == count and not are_shorter_fields:
             return True
-        return any(_has_length(each, count, depth - 1) for each in batch)
+        return any(has_length(each, count, depth - 1) for each in batch)
     named = batch if isinstance(batch, Mapping) else getattr(batch, "__dict__", {})
-    return any(_has_length(each, count, depth - 1) for each in named.values())
+    return any(has_length(each, count, depth - 1) for each in named.values())
