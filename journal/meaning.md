@@ -34,4 +34,4 @@ We first compared them with the weights after `join`, and refused a sound refere
 A late site's sound reference differs from the run's weights too. So the first site that uses a copy equal to the run's weights notes a digest of it in the recipe, and later sites pass with that digest.
 
 **What can't be seen.** Plain tensors, other processes and computed figures have no trace of where they came from. Under ZeRO-3, a copy's parameters are empty.
-A loop without a Trainer names no phase, so there a reference that an earlier phase has used still passes.
+A loop without a Trainer tells its phase by the `start` of `catch_up`. With none, it is taken to go on with the first phase, and with that phase's reference.

@@ -49,12 +49,13 @@ The plan was two sets for two digests. But sets that differ in one row are the c
 | A million short strings | 0.02 | 0.9 |
 
 **Larger sets are a true limit.** Rows that no site reads can't be compared, and to read a corpus of terabytes at each start takes hours. The plan was to demand a name for those.
-But every site would then type the same name, and nothing more would be known. A large set keeps its sample, and a survey of its head, which finds another packing. With one name and size, any difference is refused.
+But every site would then type the same name, and nothing more would be known. A large set keeps its sample, and a survey of its head, which finds another packing. We first refused another set of its name only at the same size. A second reader showed that a copy in another order and size then trained the corpus twice.
+So every other set of that name is refused, and sites with large data of their own must name it.
 
 ## Streams
 
 The plan was to number files by digests of their bytes. But old sets must keep their numbers, so no code would have gone, and nobody could tell which file a number in `headwater data` means.
-So the numbering stays, and the survey covers each file's size and 4 KB of it. A copy that is refused in the order of its names tries the order of its list.
+So the numbering stays, and the survey covers each file's size and 4 KB of it. Files behind URLs are surveyed by their names. A copy that is refused in the order of its names tries the order of its list.
 
 ## Epochs
 

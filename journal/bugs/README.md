@@ -524,7 +524,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A short outage counts as ordinary late work (partly open)](short-outage-is-late-work.md)
 - [With `per_step`, a step of fewer batches made others done](short-step-loses-batches.md)
 - [Under `outer_rate` alone, a short version took the global weights back](short-version-takes-work-back.md)
-- [Two Trainers shared a set, but numbered its files differently](shuffled-files-are-numbered-apart.md)
+- [Two Trainers shared a set, but numbered its files differently (partly open)](shuffled-files-are-numbered-apart.md)
 - [Under release 5 of `datasets`, a Trainer on shuffled Parquet slept 5 s at each file](shuffled-parquet-sleeps.md)
 - [Trainers that shuffled one stream with different seeds didn't split it](shuffled-stream-is-not-shared.md)
 - [A job's SIGTERM killed the loader's workers, so the loop neither saved nor left](sigterm-kills-loader-workers.md)

@@ -1,4 +1,4 @@
-# Two Trainers shared a set, but numbered its files differently
+# Two Trainers shared a set, but numbered its files differently (partly open)
 
 **Found by** an independent test of the clients. Numbering a shuffled stream's files by their names had caused it.
 
@@ -21,7 +21,10 @@ An independent test of that fix had sound copies refused, whose rows held their 
 An object of the package `datasets` now counts only by the path that it wraps. A table's shards have no names, and count as listed.
 
 **Fourth fix.** That left three gaps. A renamed copy with the first site's list was refused. A named table that each site had shuffled lost 163 of 640 rows. And orders that differed only outside the eight files passed.
-[A survey](../sets-are-content.md#streams) now covers every file, and a copy that is refused by its names tries its own list next. `copied_streams.py` tests all three. Files behind URLs, and sets that an earlier release began, keep the older check.
+[A survey](../sets-are-content.md#streams) now covers every file, and a copy that is refused by its names tries its own list next. `copied_streams.py` tests all three. Files behind URLs are compared by their names.
+
+**What is left.** A set that an earlier release began has no survey, and keeps the older check. To take the first survey that comes would fix a wrong one for good, if that site's copy were the wrong one.
+`test_a_set_of_an_earlier_release_is_compared_in_every_row` is expected to fail. The older check is also all that compares a site that reads URLs with one that has the files on its disk.
 
 **Tests.** `shuffled_streams.py`, whose sites now differ in their folders and widths. It also undoes nested shuffles of joined streams. `named_streams.py` tries 80 pairs of copies.
 

@@ -193,7 +193,7 @@ class HeadwaterCallback(TrainerCallback):
         reference = getattr(trainer, "ref_model", False)
         # TRL's trainers may use the model itself: in advance, or with its adapter turned off.
         is_own = reference is None and bool(getattr(trainer.args, "beta", 0))
-        copies.watch(trainer.model, site, self._cleanup, max(0, self._start_step), is_own)
+        copies.watch(trainer.model, site, self._cleanup, lambda: self._start_step, is_own)
         if is_own or (isinstance(reference, torch.nn.Module) and copies.are_in(reference)):
             what = "the Trainer's ref_model" + " (the model itself, as it was built)" * is_own
             copies.use(what, is_only=True)

@@ -48,7 +48,13 @@ bool ShareMost(const Marks& one, const Marks& other) {
 bool IsKnownByName(const proto::DataSet& set) { return set.key() == KeyOf(set.name(), set.size()); }
 
 bool WereRead(const proto::DataSet& one, const proto::DataSet& other) {
-  return one.survey().digest() != 0 && other.survey().digest() != 0;
+  return one.survey().digest() != 0 && other.survey().digest() != 0 &&
+         one.survey().is_whole() == other.survey().is_whole();
+}
+
+// Its content is neither the user's word nor known in full.
+bool IsSampled(const proto::DataSet& set) {
+  return !set.survey().is_whole() && (set.survey().digest() != 0 || set.outline() != 0);
 }
 
 }  // namespace
@@ -149,6 +155,7 @@ bool IsRival(const proto::DataSet& added, const proto::DataSet& known) {
   if (!added.has_survey() || own.is_apart() || theirs.is_apart() || added.name() != known.name())
     return false;
   if (IsKnownByName(added) && IsKnownByName(known)) return true;
+  if (IsSampled(added) || IsSampled(known)) return true;
   if (ShareMost(own.rows(), theirs.rows()) || ShareMost(own.stretches(), theirs.stretches()))
     return true;
   return added.size() == known.size() && !(own.is_whole() && theirs.is_whole());
@@ -156,7 +163,7 @@ bool IsRival(const proto::DataSet& added, const proto::DataSet& known) {
 
 std::string RefusalOfCopy(const proto::DataSet& own, const proto::DataSet& runs) {
   const std::string refusal = fmt::format(
-      "the run has a data set {:?} of {} samples, and this site's {} seem to be another copy: in "
+      "the run has a data set {:?} of {} samples, and this site's {} may be another copy: in "
       "another order, packed in another way, or with some rows changed. So some data would be "
       "trained twice. Build the set as the other sites do, with the same seeds, types, num_proc "
       "and names of files. If it is other data, give it a name of its own, as in "

@@ -60,9 +60,9 @@ class Surveyor {
 // `content` may be the set's name.
 [[nodiscard]] std::uint64_t KeyOf(std::string_view content, std::uint64_t size);
 
-// Whether both were read, and are the same but for rounding.
+// Whether both were read to the same extent, and are the same but for rounding.
 [[nodiscard]] bool HaveSameRows(const proto::DataSet& one, const proto::DataSet& other);
-// Whether both were read, and differ.
+// Whether both were read to the same extent, and differ.
 [[nodiscard]] bool HaveOtherRows(const proto::DataSet& one, const proto::DataSet& other);
 // Whether a new set may be a copy of one with another key, so that a run with both would train
 // samples twice. Sets with different names never are.

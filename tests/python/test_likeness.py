@@ -7,6 +7,7 @@ import pytest
 from command import objects
 from headwater import Data, RefusedError
 from headwater.samples import content
+from known_bug import known_bug
 from tally import Tally
 
 
@@ -124,13 +125,15 @@ def test_a_name_stands_for_one_size(run):
         Tally(run, 1).site.batches(Data("web", 1997), 1)
 
 
-def test_a_set_that_is_too_large_to_read_is_refused_in_another_order(run, monkeypatch):
+def test_a_set_that_is_too_large_to_read_is_refused_in_another_order_and_size(run, monkeypatch):
     monkeypatch.setattr(content, "HEAD", 1000)
     monkeypatch.setattr(content, "WHOLE", 10_000)
     for _ in range(2):
         Tally(run, 1).site.batches(Data.of(NUMBERS), 1)
-    with pytest.raises(RefusedError, match="another copy"):
-        Tally(run, 1).site.batches(Data.of(NUMBERS[::-1]), 1)
+    for copy in NUMBERS[::-1], NUMBERS[:7:-1]:
+        with pytest.raises(RefusedError, match="another copy"):
+            Tally(run, 1).site.batches(Data.of(copy), 1)
+    Tally(run, 1).site.batches(Data.of(NUMBERS[:7:-1], "other"), 1)
 
 
 def test_a_set_of_an_earlier_release_keeps_its_key_and_its_done_samples(run):
@@ -141,6 +144,17 @@ def test_a_set_of_an_earlier_release_keeps_its_key_and_its_done_samples(run):
     first.site.leave()
     second.train(second.site.batches(data, 8))
     assert sorted(first.trained + second.trained) == [*range(40)]
+
+
+def test_a_set_of_an_earlier_release_is_compared_in_every_row(run):
+    data = Data.of(NUMBERS)
+    earlier = dataclasses.replace(data, likeness=data.likeness._replace(survey=b""))
+    Tally(run, 1).site.batches(earlier, 1)
+    with (
+        known_bug("its first site made no survey", pytest.fail.Exception),
+        pytest.raises(RefusedError),
+    ):
+        Tally(run, 1).site.batches(Data.of(COPIES["one other row"][1]), 1)
 
 
 @pytest.mark.parametrize("kind", ["u2", "f4", "c8", "?"])

@@ -38,14 +38,17 @@ def content_of(rows: Any) -> Content:
     return digest, likeness._replace(survey=survey_of(rows, sketcher.unit))
 
 
-def survey_of(rows: Any, unit: float = 1) -> bytes:
-    """Of all the rows in their order, or of a large set's first ones."""
+def survey_of(rows: Any, unit: float = 1, are_names: bool = False) -> bytes:
+    """Of all the rows in their order, or of a large set's first ones.
+
+    `are_names` says that the rows only name the samples, so that the set isn't read whole.
+    """
     surveyor = Surveyor(unit)
     with fixed_seeds():
         read = _survey(surveyor, rows, 0, HEAD)
         if surveyor.amount() * len(rows) <= WHOLE * read:
             read = _survey(surveyor, rows, read, 2 * WHOLE)
-    return surveyor.finish(read == len(rows))
+    return surveyor.finish(read == len(rows) and not are_names)
 
 
 def _survey(surveyor: Surveyor, rows: Any, first: int, until_amount: int) -> int:

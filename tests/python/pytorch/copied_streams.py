@@ -77,6 +77,21 @@ for first, data in (0, None), (100, Data("named", FILES)):
         )
     assert sets() == before
 
+
+def behind_urls(bucket, order):
+    def rows_at(urls):
+        yield from ({"row": int(url.rpartition("/")[2])} for url in urls)
+
+    urls = [f"s3://{bucket}/{file}" for file in order]
+    return datasets.IterableDataset.from_generator(rows_at, gen_kwargs={"urls": urls})
+
+
+for bucket in "ab":
+    first_row(behind_urls(bucket, range(FILES)), Data("far", FILES))
+assert "another copy" in refusal(
+    RefusedError, first_row, behind_urls("a", unprobed), Data("far", FILES)
+)
+
 first_row(table(0), Data("table", FILES))
 assert "check=False" in refusal(RefusedError, first_row, table(1), Data("table", FILES))
 first_row(table(1), Data("table", FILES, check=False))

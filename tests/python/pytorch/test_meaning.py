@@ -97,10 +97,11 @@ def from_export(run):
 
 
 def test_a_reference_must_be_the_runs_weights_or_those_that_an_earlier_site_had(run):
-    def use_reference(model, **options):
+    def use_reference(model, start=0, **options):
         reference, climber = copy.deepcopy(model), Climber(run, model, **options)
         with climber.site:
             reference(torch.ones(16))
+            climber.site.catch_up(start=start)
             climber.climb(10)
 
     optimizer = torch.optim.AdamW((noisy := linear()).parameters(), 0.01)
@@ -116,6 +117,8 @@ def test_a_reference_must_be_the_runs_weights_or_those_that_an_earlier_site_had(
         use_reference(model.float())
     with pytest.raises(HeadwaterError, match="before it joined"):
         use_reference(linear())
+    with pytest.raises(HeadwaterError, match="before it joined"):
+        use_reference(exported, start=50)
     use_reference(linear(), keep_copies=True)
 
 

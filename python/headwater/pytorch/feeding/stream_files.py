@@ -100,12 +100,16 @@ class StreamFiles:
         """
         if self.count == 1:
             return ()
+        of_names = ascii(self._names()).encode()
+        of_rows = _read(self._stored_rows, in_worker)
+        return tuple(float(digest_of([each])) for each in (of_names, of_rows))
+
+    def _names(self) -> tuple[list[object], list[int]]:
+        """In the run's order and without folders, and the order in which their paths sort."""
         source = self._stream._ex_iterable
         names, paths = [*_names_in(source)], [*_names_in(source, _padded)]
         by_path = sorted(range(self.count), key=lambda at: paths[self.order[at]])
-        of_names = ascii(([names[index] for index in self.order], by_path)).encode()
-        of_rows = _read(self._stored_rows, in_worker)
-        return tuple(float(digest_of([each])) for each in (of_names, of_rows))
+        return [names[index] for index in self.order], by_path
 
     def _stored_rows(self, _: object) -> bytes:
         """Rows that can't be read, or that tell no files apart, are like no other site's."""
@@ -122,10 +126,13 @@ class StreamFiles:
         return digest_of_rows([next(iter(source), (None, None))[1]].__getitem__, 1)[0]
 
     def survey(self, in_worker: bool) -> bytes:
-        """Of every file's size and some of its bytes, or else of every shard's first row."""
+        """Of every file's size and some of its bytes, or else of every shard's first row.
+
+        Files behind URLs would take too long to open, so their names stand for them.
+        """
         words = [[*chain(*each)] for each in _names_in(self._stream._ex_iterable, str)]
         if any("://" in word for word in chain(*words)):
-            return b""  # To open each would take too long.
+            return survey_of([*zip(*self._names(), strict=True)], are_names=True)
         paths = [next((x for x in each if os.sep in x and os.path.isfile(x)), "") for each in words]
         if all(paths):
             return survey_of(FileSamples([paths[index] for index in self.order]))

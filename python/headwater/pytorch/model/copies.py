@@ -5,7 +5,7 @@ Such a copy may be meant to keep those weights, so only the loop can say what is
 
 import gc
 import hashlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from typing import TypeGuard
 from weakref import WeakSet
@@ -14,7 +14,10 @@ import numpy as np
 import torch
 from torch import nn
 from torch.distributed.tensor import DTensor
-from torch.optim.optimizer import register_optimizer_step_post_hook
+from torch.optim.optimizer import (
+    register_optimizer_step_post_hook,
+    register_optimizer_step_pre_hook,
+)
 from torch.optim.swa_utils import AveragedModel
 
 from headwater.errors import HeadwaterError
@@ -47,14 +50,20 @@ class Copies:
         self._shapes = {each.shape for _, each in _trained_in(model)}
 
     def watch(
-        self, model: nn.Module, site: Site, undo: ExitStack, phase: int = 0, is_used: bool = False
+        self,
+        model: nn.Module,
+        site: Site,
+        undo: ExitStack,
+        phase: Callable[[], int],
+        is_used: bool = False,
     ) -> None:
-        """Only a site's first rank calls it. `is_used` is whether `use` may come with no copy."""
+        """Only a site's first rank calls it. `phase` gives the start of the job's schedule, and
+        `is_used` is whether `use` may come with no copy."""
         _of_sites.update(model.modules())
         now = {name: _start_of(each) for name, each in _trained_in(model)}
         self._pairs = [(old, now.get(name, old)) for name, old in self._old.items()]
         self._pairs = [(old, new) for old, new in self._pairs if old.shape == new.shape]
-        self._native, self._prefix = site._native, f"reference.from_step_{phase}."
+        self._native, self._phase, self._used = site._native, phase, ""
         by_values = {
             _key_of(old): (old, new) for old, new in self._pairs if len({*old.tolist()}) > 4
         }
@@ -74,6 +83,8 @@ class Copies:
         for hook in self._hooks.values():
             undo.callback(hook.remove)
         undo.callback(self._hooks.clear)
+        if self._found:
+            undo.callback(register_optimizer_step_pre_hook(self._before_step).remove)
         if self._found and self._is_stale:
             undo.callback(register_optimizer_step_post_hook(self._after_step).remove)
 
@@ -86,8 +97,9 @@ class Copies:
         If they are the phase's `only` such weights, all sites must have the same.
         """
         digest = hashlib.blake2b(b"".join(_key_of(old) for old, _ in self._pairs), digest_size=8)
-        name = self._prefix + digest.hexdigest()
-        noted = [each for each in self._native.run_settings() if each.startswith(self._prefix)]
+        prefix = f"reference.from_step_{max(0, self._phase())}."
+        name = prefix + digest.hexdigest()
+        noted = [each for each in self._native.run_settings() if each.startswith(prefix)]
         if name in noted:
             return
         if self._is_stale or (is_only and noted):
@@ -97,9 +109,16 @@ class Copies:
     def _before_pass(self, module: nn.Module, _: object) -> None:
         found = [each for each in self._found if each[0] is module and module not in _of_sites]
         if any(_key_of(_start_of(each)) == _key_of(old) for _, each, old, _ in found):
-            self.use(f"a model that the job runs, with a {type(module).__name__},")
+            self._used = f"a model that the job runs, with a {type(module).__name__},"
+            self.use(self._used)
         if module in self._hooks:  # A copy of the module has its hooks too.
             self._hooks.pop(module).remove()
+
+    def _before_step(self, *_: object) -> None:
+        """A loop may tell its phase only after its first pass."""
+        if self._used:
+            self.use(self._used)
+            self._used = ""
 
     def _after_step(self, *_: object) -> None:
         self._steps += 1
