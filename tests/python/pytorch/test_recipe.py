@@ -11,6 +11,7 @@ from local_run import PATIENCE_S, LocalRun, headwater_command, step_until
 from test_miscounts import reason_of
 from torch import nn
 from torch.optim import SGD, AdamW, lr_scheduler
+from transformers.optimization import Adafactor, AdafactorSchedule
 
 PEAK = 0.01
 
@@ -153,6 +154,17 @@ def test_adafactors_steps_may_grow_with_weights_that_came_from_the_run(run):
     loops = [Loop(run, make), Loop(run, lambda model: torch.optim.Adafactor(model.parameters()))]
     train(30, *loops)
     assert all_work_counts(*loops)
+
+
+def test_an_adafactor_that_picks_its_own_rates_may_have_a_scheduler(run):
+    def make(model):
+        optimizer = Adafactor(model.parameters(), lr=None, warmup_init=False)
+        AdafactorSchedule(optimizer)
+        return optimizer
+
+    loop = Loop(run, make)
+    train(20, loop)
+    assert all_work_counts(loop)
 
 
 def test_a_site_of_the_first_ones_name_in_another_region_is_not_the_first(run):

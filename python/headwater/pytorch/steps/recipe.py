@@ -125,9 +125,10 @@ def _name_of(optimizer: Optimizer) -> str:
 
 
 def _rate_in(group: Group) -> Any:
-    if group.get("lr") is None:
-        return LARGEST_RELATIVE_RATE if group.get("relative_step") else 0
-    return group["lr"]
+    """An Adafactor that picks its own rates ignores the one that its scheduler writes."""
+    if group.get("relative_step"):
+        return LARGEST_RELATIVE_RATE
+    return 0 if group.get("lr") is None else group["lr"]
 
 
 def _peak_of(optimizer: Optimizer, group: Group) -> float:
