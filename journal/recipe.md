@@ -41,10 +41,15 @@ That still stopped one in 10 of 35 seeds, since a verdict can tell the library o
 Sites may have 4 times the ceiling. That covers rates that are scaled with the batch, and the lag of the ledger. In the earlier trial, a site at 4 times the rate did no harm. A declared ceiling is exact.
 A site is compared at `join` by its peak, so that a wrong one fails in its first second, and not halfway through a warm-up.
 
-A group or an optimizer that a loop makes in mid-run may have any rate. A wrong launch shows at `join`, and a loop that unfreezes layers mustn't stop after a day.
+A group of new parameters that a loop adds in mid-run may have any rate, since a loop that unfreezes layers mustn't stop after a day.
 
-**What stays.** A first site with too high a rate sets too high a ceiling. The size limit caught that once two sound peers had joined. Lowering the ceiling by a majority would stop a sound first phase when the next phase's sites join early.
-So each other site warns, `status` names them, and one command corrects the ceiling or declares it beforehand.
+An independent test found three errors in all this:
+
+| Error | Fix |
+|---|---|
+| Any site lifted the ceiling 100 times by making a new optimizer, and so did the first site by a restart with a wrong warm-up | A new group for parameters that were trained before is checked. Only the process that saw the ceiling rise may raise it again |
+| Under a declared schedule, a quick site was stopped after a cut or a restore. `catch_up` never goes back, but the check's step did | The check keeps the furthest step that it has reckoned |
+| Every update of an Adafactor with relative steps was refused, since its scheduler writes a rate of 0 that it ignores | That rate is ignored too |
 
 ## The largest step
 
@@ -63,15 +68,28 @@ The bar was 45 steps at first, and a test with three wrong sites then got update
 
 ## Tokens
 
-A sample's length isn't known to the hub, and a first site's samples may all be short. So no default follows, and the operator declares the most tokens of a sample or a step.
+A sample's length isn't known to the hub, and a first site's samples may all be short. So we built no default, and the operator declares the most tokens of a sample or a step.
 Without that, the [checks against a site's past](miscounts.md) stay for a site with peers, since they catch a jump that nothing else would. A run's only site is now believed if the jump comes in the middle of its loop. That ends the holding back of a batch that grows, and lets a miscount through there.
 We first believed any site with no peer. Two old tests showed that this also frees a wrong launch that is the first to return to a restarted hub.
 
+## Open
+
+The size limit caught the first three of these, so it went before all of its faults were caught by default. Each is caught once the operator declares the rate, the schedule or the tokens, and each has a test that is expected to fail.
+
+| The fault | A design that wasn't tried |
+|---|---|
+| The first site has far too high a rate | Each offer states its site's present rate, and hubs compare those statements. The trouble is a next phase whose sites join early, which mustn't stop the last phase's |
+| Late in a decay, a site has up to 4 times the peak rate | The same |
+| A new class of optimizer, or a group of new parameters, has any rate | The same, on the steps that follow from the rates. Muon's rate is 50 times Adam's for a like step, so the rates alone won't do |
+| Tokens are miscounted on the run's own samples | The survey of a set reads its rows, and could record the longest |
+
+A wrong sign and random gradients that [escape the quarantine](../docs/broken-members.md#what-hubs-dont-catch) are open too. In the earlier trial, a known answer caught them: each site makes one pass on weights from a seed, and compares its gradient with the run's. That isn't built.
+
 ## True limits
 
-- **A member that sends plausible but useless work.** For each fault that [the manual lists](../docs/broken-members.md#what-hubs-dont-catch), a sound site with other data, another optimizer or noise for privacy sends the same updates. Whatever a hub does to one, it does to the other.
-  Scoring updates on held-out data ranked random gradients above a sound site, and refused a site for its language. Only training the batch again would tell. A known answer would catch faulty arithmetic, but not bad data or a fault that comes and goes.
-- **A loop's own miscounted tokens.** A site with 8 times the batch and one that counts each token 8 times send the same counts, at the same times, in updates of the same size. With a loop's own data, or samples of unstated length, the hub has no other measure.
+- **A member that sends plausible but useless work,** as from a bad data file. A sound site with other data sends the same updates, and whatever a hub does to one, it does to the other.
+  Scoring updates on held-out data ranked random gradients above a sound site, and refused a site for its language. Only training the batch again on sound data would tell.
+- **A loop's own miscounted tokens.** A site with 8 times the batch and one that counts each token 8 times send the same counts, at the same times, in updates of the same size. With a loop's own data, the hub has no other measure.
 - **A small flipped bit in open work.** The open delta changes in every round, so no digest covers it, and a value that is off by a few steps is one that training could have made. Only computing all of it twice would tell.
   A flip turns a usual value either into one under 2, or into one over 1e19. The limit on weights already caught the second kind. The bound for each block catches the first only where steps are small, since sparse rows and whitening need room.
   So it gains little against single flips. It does keep a model's size from mattering: at 13B values, the bound on the whole would let one value be 56 times as large (calculated).

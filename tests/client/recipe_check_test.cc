@@ -9,6 +9,7 @@
 #include <numbers>
 
 #include "base/recipe.h"
+#include "main/known_bug.h"
 
 namespace headwater {
 namespace {
@@ -154,6 +155,15 @@ TEST(RecipeCheck, StopsARateThatJumpsBeforeItsStepWithOrWithoutAHubOrAPeer) {
   }
 }
 
+TEST(RecipeCheck, TheFirstVersionsLeapsExcuseNoJumpOfALevelRate) {
+  RecipeCheck check = SiteWith("first", kPeak);
+  for (int step = 0; step < 40; ++step) {
+    ASSERT_TRUE(check.BeforeStep("AdamW", kPeak).ok() && check.CountStep(1).ok());
+  }
+  check.SetProgress(40, 40);
+  EXPECT_FALSE(check.BeforeStep("AdamW", 100 * kPeak).ok());
+}
+
 TEST(RecipeCheck, StopsAWrongPeakBeforeItsWarmUpBegins) {
   Job job{.loops = {{kPeak, Linear}, {8 * kPeak, [](int step) { return 8 * Linear(step); }}}};
   job.Train(1);
@@ -169,6 +179,31 @@ TEST(RecipeCheck, StopsAWarmUpToAWrongRateThatOnlyItsLoopKnows) {
     EXPECT_EQ(job.loops[2].stopped_at, 300);
     EXPECT_EQ(job.ledger.ceilings(0).rate(), kPeak);
   }
+}
+
+TEST(RecipeCheck, TheFirstSitesNextProcessCannotWarmUpPastASettledCeiling) {
+  Job job{.loops = {{kPeak, Linear}}};
+  job.Train(400);
+  job.loops[0] = {kPeak, [](int step) { return 100 * Linear(step - 400); }};
+  job.Train(100);
+  EXPECT_EQ(job.loops[0].stopped_at, 404);
+  EXPECT_EQ(job.ledger.ceilings(0).rate(), kPeak);
+}
+
+TEST(RecipeCheck, KnownBugAFirstSiteWithAWrongRateIsStoppedOnceTwoPeersDisagree) {
+  const Schedule wrong = [](int step) { return 30 * Linear(step); };
+  Job job{.loops = {{30 * kPeak, wrong}, {kPeak, Linear}, {kPeak, Linear}}};
+  job.Train(300);
+  KnownBug([&] { EXPECT_TRUE(job.loops[0].stopped_at); });
+}
+
+TEST(RecipeCheck, KnownBugASiteThatGoesBackToThePeakLateInADecayIsStopped) {
+  const Schedule decays = [](int step) { return step < 200 ? Linear(step) : kPeak / 40; };
+  Job job{.loops = {{kPeak, decays}, {kPeak, decays}, {kPeak, decays}}};
+  job.Train(300);
+  job.loops[2].rate = Linear;
+  job.Train(100);
+  KnownBug([&] { EXPECT_TRUE(job.loops[2].stopped_at); });
 }
 
 TEST(RecipeCheck, AGroupThatTheLoopAddsMayHaveItsOwnRate) {
@@ -201,6 +236,10 @@ TEST(RecipeCheck, ADeclaredScheduleHoldsBothWaysAndAllowsForALeapOfTheRunsStep) 
   RecipeCheck quick = *job.loops[0].check;
   for (int step = 10; step < 90; ++step) ASSERT_TRUE(quick.CountStep(1).ok());
   quick.SetProgress(6, 6);
+  EXPECT_TRUE(quick.BeforeStep("AdamW", Linear(90)).ok());
+  // Its loop's count then stands still, also if none of those steps is taken.
+  quick.OnSeal(1000);
+  quick.OnFate(1000);
   EXPECT_TRUE(quick.BeforeStep("AdamW", Linear(90)).ok());
   job.Train(300);
   EXPECT_EQ(job.loops[0].error, "");

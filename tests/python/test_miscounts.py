@@ -3,9 +3,11 @@
 import json
 import subprocess
 import time
+from contextlib import nullcontext
 
 import pytest
 from headwater import Data
+from known_bug import known_bug
 from local_run import HEADWATER, PATIENCE_S, LocalRun, headwater_command, step_until
 from test_health import Walker, hubs_of
 
@@ -107,9 +109,13 @@ def test_a_site_below_its_cap_loses_no_token_of_its_first_update(tmp_path):
         assert books["applied_tokens"] == 100 * books["applied_steps"]
 
 
-def test_a_site_that_counts_each_token_eight_times_is_booked_at_its_samples_count(tmp_path):
+@pytest.mark.parametrize("is_declared", [True, False])
+def test_a_site_that_counts_each_token_eight_times_is_booked_at_its_samples_count(
+    tmp_path, is_declared
+):
     with LocalRun(tmp_path / "run") as run:
-        headwater_command("recipe", run.folder, "--sample-tokens=25")
+        if is_declared:
+            headwater_command("recipe", run.folder, "--sample-tokens=25")
         walkers = [Walker(run, 1), Walker(run, 2, 8 * 100, region="south", name="odd")]
         batches = [iter(each.site.batches(Data("rows", 10**6), 4)) for each in walkers]
 
@@ -119,11 +125,13 @@ def test_a_site_that_counts_each_token_eight_times_is_booked_at_its_samples_coun
                     walker.step()
 
         step_until(lambda: walkers[1].site.version.number > 10, step)
-        assert "at most 25 each" in reason_of(run, "south", "odd")
+        assert ("at most 25 each" in reason_of(run, "south", "odd")) == is_declared
         for walker in walkers:
             walker.site.leave(PATIENCE_S)
-            books = books_of(run, walker.site.name)
-            assert books["applied_tokens"] == 100 * books["applied_steps"]
+        sound, odd = (books_of(run, each.site.name) for each in walkers)
+        assert sound["applied_tokens"] == 100 * sound["applied_steps"]
+        with nullcontext() if is_declared else known_bug("no hub knows how long a sample is"):
+            assert odd["applied_tokens"] == 100 * odd["applied_steps"]
 
 
 def test_a_runs_only_site_may_grow_its_batch_at_once(tmp_path):

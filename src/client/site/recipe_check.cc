@@ -55,6 +55,9 @@ RecipeCheck::RecipeCheck(Recipe own, bool tells_rates, double usual_step)
 
 void RecipeCheck::Hear(const Recipe& run) {
   if (run.changed_at() <= run_.changed_at() || !CheckRecipe(run).ok()) return;
+  const bool takes_over = run_.changed_at() > 0 && run_.author() != run.author();
+  began_run_ |= own_.author() == run.author() &&
+                (takes_over || std::ranges::any_of(run.ceilings(), &Ceiling::has_rising));
   run_ = run;
   had_largest_step_ |= run.largest_step() > 0;
   for (const Recipe::Setting& each : run.settings()) had_settings_.insert(each.name());
@@ -75,6 +78,9 @@ void RecipeCheck::OnFate(std::uint64_t last_update) {
 }
 
 double RecipeCheck::Now() const { return newest_ + static_cast<double>(steps_ - judged_); }
+
+// The loop may have set its rate before the run's step leapt, as it does when an outage ends.
+double RecipeCheck::StepsOff() const { return kStepsOff + 2 * last_leap_; }
 
 Status RecipeCheck::State(const Recipe& more) {
   HW_TRY(CheckRecipe(more));
@@ -187,12 +193,14 @@ double RecipeCheck::HighestRate(const Ceiling& own, const Ceiling& runs) const {
   const bool may_begin =
       course.reached == 0 ||
       (course.steps < kFirstSteps && course.reached == course.first && course.first >= own.rate());
-  // A loop's rate may follow its own steps, or the versions, which leap.
+  // A loop's rate may follow its own steps, or the versions, which leap. One that has never left
+  // its optimizer's rate follows neither.
+  const bool is_level = course.first == own.rate() && course.reached == course.first;
   const double growth =
-      std::max(Growth(course.last_at, now), Growth(course.seen_progress, newest_));
+      is_level ? 1 : std::max(Growth(course.last_at, now), Growth(course.seen_progress, newest_));
   double warm = may_begin ? INFINITY : course.reached * growth;
   // It is the first site with this optimizer, as far as it has heard.
-  const bool is_first = own_.author() == run_.author() || !RunsCeiling(own);
+  const bool is_first = IsFirstSite() || !RunsCeiling(own);
   const bool is_open = runs.has_rising() && !HasLine(runs);
   const bool is_free =
       course.steps == 0 ? is_open && (is_first || runs.rate() == 0) : is_open || is_first;
@@ -202,9 +210,7 @@ double RecipeCheck::HighestRate(const Ceiling& own, const Ceiling& runs) const {
 
 Status RecipeCheck::CheckSchedule(const std::string& optimizer, double rate) const {
   if (run_.schedule().empty() || FindCeiling(run_, optimizer) != nullptr) return {};
-  // The loop may have set its rate before the run's step leapt, as it does when an outage ends.
-  const double off = kStepsOff + 2 * last_leap_;
-  const auto [least, most] = RatesBetween(run_, progress_ - off, Now() + off);
+  const auto [least, most] = RatesBetween(run_, progress_ - StepsOff(), furthest_);
   if (rate >= least / kOffSchedule && rate <= most * kOffSchedule) return {};
   return Stopped(fmt::format(
       "this site's learning rate for {} is {:.3g}, and the run's schedule has {:.3g} at step "
@@ -220,6 +226,7 @@ Status RecipeCheck::BeforeStep(const std::string& optimizer, double rate) {
   }
   if (!checked_) checked_ = Check();
   HW_TRY(*checked_);
+  furthest_ = std::max(furthest_, Now() + StepsOff());
   HW_TRY(CheckSchedule(optimizer, rate));
   // Until the run has a ceiling, the site's own stands in.
   Ceiling runs = *own;
@@ -260,7 +267,7 @@ Result<double> RecipeCheck::CountStep(std::uint64_t tokens) {
 
 // Any site that keeps to the first one's warm-up goes on with it, if that site is overdue.
 bool RecipeCheck::Leads(const Ceiling& runs, const Course& course) const {
-  if (own_.author() == run_.author()) return true;
+  if (IsFirstSite()) return true;
   if (!runs.has_rising() || course.last_at <= OverdueAt(runs) + kStepsOff) return false;
   const double line = runs.rising().rate() * Growth(runs.rising().step(), course.last_at);
   return !HasLine(runs) || course.reached <= kOverFirstSite * line;

@@ -66,6 +66,8 @@ class RecipeCheck {
 
   // The run's step, if the site's own steps that have no verdict all count.
   [[nodiscard]] double Now() const;
+  [[nodiscard]] bool IsFirstSite() const { return began_run_ && own_.author() == run_.author(); }
+  [[nodiscard]] double StepsOff() const;
   [[nodiscard]] bool StatesSteps() const;
   [[nodiscard]] double OwnStatedStep() const;
   [[nodiscard]] double LargestOwnStep() const;
@@ -86,12 +88,16 @@ class RecipeCheck {
   bool had_largest_step_ = false;
   std::set<std::string> had_settings_;
   std::map<std::string, Course> courses_;
-  bool agrees_ = false;            // It has made a step by a recipe of the run's.
+  bool began_run_ = false;  // This process was the first site while a ceiling could still rise.
+  bool agrees_ = false;     // It has made a step by a recipe of the run's.
   std::optional<Status> checked_;  // What Check gave, if nothing has changed since.
 
   std::uint64_t steps_ = 0;
   double progress_ = 0;  // These two are as in SetProgress.
   double newest_ = 0;
+  // The most that a loop's count of the run's steps can be. That count waits for the run, and
+  // doesn't go back when the site's work turns out to count for less.
+  double furthest_ = 0;
   double last_leap_ = 0;                           // Of the progress.
   std::uint64_t judged_ = 0;                       // Of its steps.
   std::map<std::uint64_t, std::uint64_t> sealed_;  // Its steps, up to each update with no fate.

@@ -7,6 +7,7 @@ import headwater
 import pytest
 import torch
 from headwater import HeadwaterError, RefusedError
+from known_bug import known_bug
 from local_run import PATIENCE_S, LocalRun, headwater_command, step_until
 from test_miscounts import reason_of
 from torch import nn
@@ -123,6 +124,26 @@ def test_a_group_or_an_optimizer_that_comes_in_mid_run_may_have_a_higher_rate(ru
     first.optimizers = [torch.optim.RMSprop(first.model.parameters(), PEAK)]
     train(40, *loops)
     assert all_work_counts(*loops)
+
+
+def test_a_new_optimizer_for_the_same_parameters_keeps_to_the_ceiling(run):
+    loop = Loop(run)
+    train(40, loop)
+    loop.optimizers = [AdamW(loop.model.parameters(), 100 * PEAK)]
+    with pytest.raises(RefusedError, match=r"is 1, and the run's highest is 0\.01"):
+        loop.step()
+    assert recipe_of(run)["rates"] == {"AdamW": PEAK}
+
+
+def test_an_optimizer_of_another_class_is_refused_if_its_steps_are_far_too_large(run):
+    train(5, Loop(run))
+    refusal = None
+    try:
+        Loop(run, lambda model: torch.optim.RMSprop(model.parameters(), 100 * PEAK)).step()
+    except RefusedError as error:
+        refusal = error
+    with known_bug("each class takes its ceiling from its own first site"):
+        assert refusal
 
 
 @pytest.mark.parametrize(

@@ -64,6 +64,7 @@ class Recipe:
         self._steps: WeakKeyDictionary[Optimizer, int] = WeakKeyDictionary()
         self._settings: WeakKeyDictionary[Optimizer, list[object]] = WeakKeyDictionary()
         self._late_rates: WeakKeyDictionary[Optimizer, float] = WeakKeyDictionary()
+        self._stepped: dict[str, set[int]] = {}  # The ids of each class's parameters.
         self._alike: dict[str, WeakKeyDictionary[Optimizer, None]] = {}
         peaks = [peak for each in optimizers for peak in self._new_peaks(each)]
         settings = [setting for name in self._alike for setting in self._settings_of(name)]
@@ -76,6 +77,9 @@ class Recipe:
     def before_step(self, optimizer: Optimizer) -> None:
         """Raises if the run doesn't allow the step. The loop may mend that, and step again."""
         name, peaks = _name_of(optimizer), self._new_peaks(optimizer)
+        if peaks or optimizer not in self._steps:
+            held = (id(each) for group in optimizer.param_groups for each in group["params"])
+            self._stepped.setdefault(name, set()).update(held)
         settings = [_plain(group.get(key)) for group in optimizer.param_groups for key in SETTINGS]
         steps = self._steps[optimizer] = self._steps.get(optimizer, 0) + 1
         # Some optimizers' steps grow with the weights, which joining has replaced.
@@ -86,13 +90,18 @@ class Recipe:
         self._native.check_rate(name, self._rate_of(optimizer))
 
     def _new_peaks(self, optimizer: Optimizer) -> list[Peak]:
-        """A rate is the peak only when its group is new. Later it is what is to be checked."""
+        """A rate is the peak only when its group is new. Later it is what is to be checked.
+
+        A new group for parameters that were trained before is a next phase, and is checked too.
+        """
         known, groups = self._groups.get(optimizer), optimizer.param_groups
         if known is not None and known >= len(groups):
             return []
         self._groups[optimizer] = len(groups)
         self._alike.setdefault(_name_of(optimizer), WeakKeyDictionary())[optimizer] = None
-        rates = [_peak_of(optimizer, group) for group in groups[known or 0 :]]
+        stepped = self._stepped.get(_name_of(optimizer), set())
+        new = [x for x in groups[known or 0 :] if stepped.isdisjoint(map(id, x["params"]))]
+        rates = [_peak_of(optimizer, group) for group in new]
         peak = self._stated.peak_rate or max(rates, default=0)
         return [Peak(_name_of(optimizer), peak, _step_per_rate(optimizer))]
 
