@@ -8,7 +8,7 @@ import threading
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Protocol
-from weakref import WeakValueDictionary
+from weakref import WeakSet, WeakValueDictionary
 
 import numpy as np
 import numpy.typing as npt
@@ -24,6 +24,7 @@ from headwater.samples.tickets import (
     Stubs,
     distinct,
     groups_of,
+    without,
 )
 
 Numbers = npt.NDArray[np.int64]
@@ -80,6 +81,12 @@ class Holder(Protocol):
     def after_step(self) -> None: ...
 
 
+class Namer(Protocol):
+    """Keeps tickets for a later step, on the loop's behalf."""
+
+    def remove(self, stubs: Stubs) -> None: ...
+
+
 Named = dict[Holder, Stubs]
 
 
@@ -89,6 +96,8 @@ class Register:
         self.lock = threading.RLock()  # A loader's thread may take batches during a step.
         self.supplies: WeakValueDictionary[int, Holder] = WeakValueDictionary()  # By number.
         self.holding: set[Any] = set()  # The supplies that have work for a step.
+        self.on_give_back: WeakSet[Namer] = WeakSet()
+        self.has_told_of_end = False
         self.steps = 0  # Those with tokens.
         # The last update was refused only for failed samples. The first rank's library knows that.
         self.ends_with_last_try = False
@@ -157,6 +166,12 @@ class Register:
         self._skip(dropped)
 
     def give_back(self, stubs: Stubs) -> None:
+        """That is the loop's last word on them, also inside a block that has named them."""
+        for namer in self.on_give_back:
+            namer.remove(stubs)
+        if self._named:
+            self._named = _less(self._named, stubs)
+        self._unstepped = _less(self._unstepped, stubs)
         self._skip(self._by_supply(stubs))
 
     def before_plan(self) -> None:
@@ -223,6 +238,10 @@ class Register:
                 raise HeadwaterError("this ticket is another site's, or its batches were closed")
             named[supply] = distinct(own)
         return named
+
+
+def _less(named: Named, gone: Stubs) -> Named:
+    return {x: left for x, stubs in named.items() if len(left := without(stubs, gone))}
 
 
 def _joined(some: Named, more: Named) -> Named:

@@ -1,9 +1,11 @@
 """What a loop iterates over to get its part of the run's data."""
 
+import logging
 from collections.abc import Iterator
 from typing import Generic
 
 from headwater.errors import HeadwaterError
+from headwater.events import say
 from headwater.samples.files import Files
 from headwater.samples.supply import Supply
 from headwater.samples.tickets import INDEX, Row, Rows, Stubs, indices_of, stubs_in
@@ -52,8 +54,17 @@ class Batches(Sampler):
         """An iteration for a reader that keeps the tickets apart."""
         supply, iteration = self._supply, self._supply.begin_iteration()
         try:
-            while len(own := supply.take(iteration)[supply.own]):
+            own, register = supply.take(iteration)[supply.own], supply.register
+            if supply.is_over and register.steps and not register.has_told_of_end:
+                register.has_told_of_end = True
+                say(
+                    logging.WARNING,
+                    "this epoch is empty, since the run has made all passes over the data. For "
+                    "more epochs, give their number, as in Data.of(rows, passes=3)",
+                )
+            while len(own):
                 yield own
+                own = supply.take(iteration)[supply.own]
         finally:
             iteration.is_dropped = True
 

@@ -135,6 +135,12 @@ def batches_of(stubs: Stubs) -> list[tuple[int, Stubs]]:
     return [(int(stubs[0, BATCH]), stubs)] if is_one else groups_of(stubs, BATCH)
 
 
+def without(stubs: Stubs, gone: Stubs) -> Stubs:
+    for supply, own in groups_of(gone, SUPPLY):
+        stubs = stubs[(stubs[:, SUPPLY] != supply) | ~np.isin(stubs[:, SERIAL], own[:, SERIAL])]
+    return stubs
+
+
 def distinct(stubs: Stubs) -> Stubs:
     """For those of one supply. They come in the order in which they were handed out."""
     if (stubs[1:, SERIAL] > stubs[:-1, SERIAL]).all():

@@ -24,7 +24,8 @@ def loader(
 
     Args:
         batches: From `site.batches`, or any batch sampler that passes its indices on.
-        collate_fn: As for a DataLoader. It must keep every row.
+        collate_fn: As for a DataLoader. It must keep every row, in their order if the loop cuts
+            tickets.
         keep: Says whether to train a row. The ticket leaves the others out. If no row is left,
             the batch is None.
         packs: Says that `collate_fn` keeps every row, though its batch has another length.
@@ -47,6 +48,10 @@ class Orders:
 
     def __len__(self) -> int:
         return len(self._batches)
+
+    def remain(self) -> bool:
+        """As for `Batches`. Another sampler is taken to have more."""
+        return self._batches.remain() if isinstance(self._batches, Batches) else True
 
     def state_dict(self) -> dict[str, object]:
         """As for `Batches`."""
