@@ -82,3 +82,14 @@ An earlier objection was that a loop which never reads the trial's set would get
 - **Two samples that are never trained apart.** If each step holds one of each, and neither set has another, no step can tell which is bad.
 - **The last pass waits for a cut to heal.** Whether samples came back depends on verdicts that only a majority has. A site that ended its loop instead could leave them with nobody to train them.
 - **A busy Trainer's last steps.** If the others have ended the run meanwhile, those steps are past the bound on staleness, which forbids applying them. Their samples are listed as not done.
+
+## What a tester found
+
+An independent test of new loops lost samples in the adapters, which make the statement for the user, and so can make a false one.
+
+- **A batch that was given back inside its block still counted.** The later word now stands.
+- **Accelerate's and Lightning's adapters named batches whose gradients the loop had cleared,** as the usual guards against NaN and against a lack of memory do. They now note how many gradients there are and how often each was written, which needs no wait for a device.
+  Only if that has changed between two passes do they look whether all are gone or zero. Those batches are then not named, and come again as recorded repeats. They are not given back, since a wrong look would then hide a repeat.
+  Asking only whether any gradient exists would have been simpler. But DeepSpeed and FSDP keep theirs elsewhere, so every batch would have been dropped.
+- **A Lightning trainer with only `max_steps` made empty epochs for ever** once its data had ended. The callback now stops it.
+- **Still open:** when Lightning reloads a loader, it makes an iterator, drops it and makes another. With workers, the first has read the last batch ahead, and looks like a prefetcher that still has it. After three such epochs the batch fails. Nothing is lost unseen.
