@@ -43,12 +43,14 @@ A site is compared at `join` by its peak, so that a wrong one fails in its first
 
 A group of new parameters that a loop adds in mid-run may have any rate, since a loop that unfreezes layers mustn't stop after a day.
 
-An independent test found three errors in all this:
+An independent test found these errors in all this:
 
 | Error | Fix |
 |---|---|
 | Any site lifted the ceiling 100 times by making a new optimizer, and so did the first site by a restart with a wrong warm-up | A new group for parameters that were trained before is checked. Only the process that saw the ceiling rise may raise it again |
 | Under a declared schedule, a quick site was stopped after a cut or a restore. `catch_up` never goes back, but the check's step did | The check keeps the furthest step that it has reckoned |
+| The first site lifted it by a slow climb after its decay | Its warm-up is over once its rate has fallen |
+| Eight sound sites were stopped in a warm-up by tokens, which leaps when the first version brings the other sites' tokens | The line and a site's own rate may also grow with the square of the run's tokens |
 | Every update of an Adafactor with relative steps was refused, since its scheduler writes a rate of 0 that it ignores | That rate is ignored too |
 
 ## The largest step

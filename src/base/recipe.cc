@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <cmath>
 
 namespace headwater {
@@ -119,6 +120,19 @@ std::pair<double, double> RatesBetween(const Recipe& recipe, double first, doubl
   return {std::ranges::min(rates), std::ranges::max(rates)};
 }
 
+bool IsSameValue(std::string_view one, std::string_view other) {
+  const auto number_in = [](std::string_view text) -> double {
+    double number = 0;
+    const char* end = std::to_address(text.end());
+    const auto [stop, failure] = std::from_chars(text.data(), end, number);
+    return failure == std::errc() && stop == end ? number : NAN;
+  };
+  // A hash may be all digits, and longer than a double can tell apart.
+  constexpr std::size_t kMostDigits = 15;
+  return one == other ||
+         (std::max(one.size(), other.size()) <= kMostDigits && number_in(one) == number_in(other));
+}
+
 Recipe Changed(Recipe recipe, const proto::RecipeChange& change) {
   ChangeRates(recipe, change);
   auto& settings = *recipe.mutable_settings();
@@ -146,7 +160,7 @@ std::string Differences(const Recipe& own, const Recipe& run) {
   }
   for (const Recipe::Setting& each : own.settings()) {
     const Recipe::Setting* runs = FindSetting(run, each.name());
-    if (runs == nullptr || runs->value() == each.value()) continue;
+    if (runs == nullptr || IsSameValue(runs->value(), each.value())) continue;
     found.push_back(fmt::format("its {} is {:.80}, and the run's is {:.80}", each.name(),
                                 each.value(), runs->value()));
   }

@@ -32,6 +32,9 @@ double LargestStep(const proto::Recipe& recipe);
 // The lowest and the highest rate of the schedule between two steps. Requires a schedule.
 std::pair<double, double> RatesBetween(const proto::Recipe& recipe, double first, double last);
 
+// Of two settings. A number may be written in any way, as 1e-8 or 1e-08.
+bool IsSameValue(std::string_view one, std::string_view other);
+
 // Whether the setting is `name`, or begins with it and a dot.
 inline bool IsUnder(std::string_view setting, const std::string& name) {
   return setting == name || setting.starts_with(name + ".");

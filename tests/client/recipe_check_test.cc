@@ -58,6 +58,7 @@ struct Job {
       Take(loop.check->Claim());
       loop.check->Hear(ledger);
       loop.check->SetProgress(step, step);
+      loop.check->SetTokens(tokens(step), tokens(step));
     }
     RecipeCheck& check = *loop.check;
     if (!is_down) check.Hear(heard.front());
@@ -65,6 +66,7 @@ struct Job {
     if (!is_down && step % 8 == 0) {
       const int known = std::max(step - lag, loop.joins);
       check.SetProgress(known, known);
+      check.SetTokens(tokens(known), tokens(known));
       check.OnFate(std::max(0, step - lag));
     }
     if (const Status status = check.BeforeStep("AdamW", loop.rate(step)); !status.ok()) {
@@ -83,6 +85,7 @@ struct Job {
   }
 
   std::vector<Loop> loops;
+  Schedule tokens = [](int at) { return at; };  // The run's. A site has one in a step.
   int lag = 4;
   std::pair<int, int> outage;
   int step = 0;
@@ -127,6 +130,40 @@ TEST(RecipeCheck, StopsNoSoundWarmUpWhateverRateItsOptimizerWasMadeWith) {
       }
     }
   }
+}
+
+TEST(RecipeCheck, StopsNoWarmUpThatBeginsAfterAStepAtTheOptimizersRate) {
+  const Schedule rate = [](int step) { return step == 0 ? kPeak / 10 : Linear(step / 10); };
+  Job job{.loops = {{kPeak / 10, rate}, {kPeak / 10, rate}}};
+  job.Train(1100);
+  for (const Job::Loop& loop : job.loops) EXPECT_EQ(loop.error, "");
+}
+
+TEST(RecipeCheck, StopsNoWarmUpByTokensWhenManySitesComeToCount) {
+  for (const int sites : {8, 96}) {
+    for (const int alone : {0, 50}) {
+      const Schedule tokens = [=](int step) {
+        return step + (sites - 1) * std::max(0, step - alone);
+      };
+      // A loop knows the tokens of the last version, and its own since.
+      const Schedule rate = [=](int step) {
+        const int known = std::max(0, step / 8 * 8 - 4);
+        return kPeak * std::min(1.0, (tokens(known) + step - known + 1) / 4000);
+      };
+      Job job{.loops = {{0, rate}, {0, rate}}, .tokens = tokens};
+      job.Train(700);
+      for (const Job::Loop& loop : job.loops) EXPECT_EQ(loop.error, "") << sites << " " << alone;
+    }
+  }
+}
+
+TEST(RecipeCheck, TheFirstSiteCannotClimbPastTheCeilingOnceItsRateHasFallen) {
+  Job job{.loops = {{kPeak, [](int step) { return step < 300 ? Linear(step) : kPeak / 2; }}}};
+  job.Train(400);
+  job.loops[0].rate = [](int step) { return kPeak / 2 * std::pow(1.02, step - 400); };
+  job.Train(300);
+  EXPECT_EQ(job.loops[0].stopped_at, 506);
+  EXPECT_EQ(job.ledger.ceilings(0).rate(), kPeak);
 }
 
 TEST(RecipeCheck, LetsAScheduleJumpOrBeCutUnderItsPeakEvenInAnOutage) {

@@ -64,6 +64,7 @@ def test_bad_input_is_named_and_changes_nothing(run):
     for words, error in {
         "--rate=fast": '"fast" where a number',
         "--rate=AdamW=nan": '"nan" where a number',
+        "--rate=muon=1": 'is "Muon", and not "muon"',
         "--rate=0": "would stop every site",
         "--schedule=5": '"" where a number',
         "--schedule=5:1 --schedule=5:2": "ascending steps",

@@ -2,6 +2,7 @@
 #include "base/recipe.h"
 
 #include <fmt/format.h>
+#include <strings.h>
 
 #include <charconv>
 #include <cmath>
@@ -99,6 +100,15 @@ Result<Recipe> AskRecipe(AnyHub& hubs) {
 
 // A name that the run lacks is likely a slip, and would change nothing.
 Status CheckNames(const proto::RecipeChange& change, const Recipe& run) {
+  for (const Recipe::Ceiling& given : change.ceilings()) {
+    for (const Recipe::Ceiling& known : run.ceilings()) {
+      const std::string& name = given.optimizer();
+      if (name == known.optimizer() || ::strcasecmp(name.c_str(), known.optimizer().c_str()) != 0)
+        continue;
+      return Error{ErrorCode::kInvalid, fmt::format("the run's optimizer is {:?}, and not {:?}",
+                                                    known.optimizer(), name)};
+    }
+  }
   for (const std::string& name : change.unset()) {
     const auto is_meant = [&](const Recipe::Setting& each) { return IsUnder(each.name(), name); };
     if (std::ranges::none_of(run.settings(), is_meant))

@@ -59,6 +59,7 @@ void RecipeCheck::Hear(const Recipe& run) {
   began_run_ |= own_.author() == run.author() &&
                 (takes_over || std::ranges::any_of(run.ceilings(), &Ceiling::has_rising));
   run_ = run;
+  tokens_before_news_ = std::exchange(tokens_at_news_, LeastTokens());
   had_largest_step_ |= run.largest_step() > 0;
   for (const Recipe::Setting& each : run.settings()) had_settings_.insert(each.name());
   checked_.reset();
@@ -69,6 +70,12 @@ void RecipeCheck::SetProgress(double held, double newest) {
   if (steps_ > 0 && held != progress_) last_leap_ = std::abs(held - progress_);
   progress_ = held;
   newest_ = newest;
+}
+
+void RecipeCheck::SetTokens(double held, double newest) {
+  if (steps_ == 0) tokens_before_news_ = tokens_at_news_ = held;
+  held_tokens_ = held;
+  newest_tokens_ = newest;
 }
 
 void RecipeCheck::OnFate(std::uint64_t last_update) {
@@ -139,7 +146,7 @@ Status RecipeCheck::Check() const {
   }
   for (const Recipe::Setting& own : own_.settings()) {
     const Recipe::Setting* runs = FindSetting(run_, own.name());
-    if (runs == nullptr || !runs->required() || runs->value() == own.value()) continue;
+    if (runs == nullptr || !runs->required() || IsSameValue(runs->value(), own.value())) continue;
     return Stopped(fmt::format(
         "this site's {0} is {1:.200}, and the run's is {2:.200}. Correct the site. If the run "
         "should change, the operator does that with `headwater recipe DIR --unset {0}`",
@@ -184,6 +191,14 @@ std::optional<RecipeCheck::Ceiling> RecipeCheck::RunsCeiling(const Ceiling& own)
   return is_adam(own) && runs != run_.ceilings().end() ? std::optional(*runs) : std::nullopt;
 }
 
+double RecipeCheck::LineAt(const Ceiling& runs, double now) const {
+  const double unjudged = static_cast<double>(steps_ - judged_) / std::max<double>(1, steps_);
+  const double by_tokens =
+      newest_tokens_ == 0 ? 1
+                          : Growth(tokens_before_news_, newest_tokens_ + unjudged * own_tokens_);
+  return runs.rising().rate() * std::max(Growth(runs.rising().step(), now), by_tokens);
+}
+
 double RecipeCheck::HighestRate(const Ceiling& own, const Ceiling& runs) const {
   if (HasDeclaredRates(run_)) return kOverDeclared * runs.rate();
   const Course course = CourseOf(own.optimizer());
@@ -197,14 +212,17 @@ double RecipeCheck::HighestRate(const Ceiling& own, const Ceiling& runs) const {
   // its optimizer's rate follows neither.
   const bool is_level = course.first == own.rate() && course.reached == course.first;
   const double growth =
-      is_level ? 1 : std::max(Growth(course.last_at, now), Growth(course.seen_progress, newest_));
+      is_level ? 1
+               : std::max({Growth(course.last_at, now), Growth(course.seen_progress, newest_),
+                           Growth(course.seen_tokens, newest_tokens_)});
   double warm = may_begin ? INFINITY : course.reached * growth;
   // It is the first site with this optimizer, as far as it has heard.
-  const bool is_first = IsFirstSite() || !RunsCeiling(own);
+  const bool is_first =
+      (IsFirstSite() && (runs.has_rising() || !course.has_fallen)) || !RunsCeiling(own);
   const bool is_open = runs.has_rising() && !HasLine(runs);
   const bool is_free =
       course.steps == 0 ? is_open && (is_first || runs.rate() == 0) : is_open || is_first;
-  if (!is_free) warm = std::min(warm, runs.rising().rate() * Growth(runs.rising().step(), now));
+  if (!is_free) warm = std::min(warm, LineAt(runs, now));
   return kOverFirstSite * std::max({runs.rate(), course.added, warm});
 }
 
@@ -239,6 +257,10 @@ Status RecipeCheck::BeforeStep(const std::string& optimizer, double rate) {
   }
   Course& course = courses_[optimizer];
   course.last_at = std::max(Now(), static_cast<double>(steps_));
+  if (course.steps == 0) course.last_tokens = LeastTokens();
+  course.seen_tokens = std::exchange(course.last_tokens, LeastTokens());
+  // A loop that sets its rate after each step makes the first at its optimizer's.
+  course.has_fallen |= course.steps >= kFirstSteps && rate < course.last;
   if (course.steps++ == 0) std::tie(course.first, course.last_progress) = {rate, progress_};
   course.last = rate;
   may_change_ |= rate > course.reached || runs.has_rising();
@@ -260,6 +282,7 @@ Result<double> RecipeCheck::CountStep(std::uint64_t tokens) {
   }
   if (tokens > 0) {
     ++steps_;
+    own_tokens_ += static_cast<double>(tokens);
     agrees_ |= run_.changed_at() > 0;
   }
   return LargestOwnStep();
@@ -267,10 +290,9 @@ Result<double> RecipeCheck::CountStep(std::uint64_t tokens) {
 
 // Any site that keeps to the first one's warm-up goes on with it, if that site is overdue.
 bool RecipeCheck::Leads(const Ceiling& runs, const Course& course) const {
-  if (IsFirstSite()) return true;
+  if (IsFirstSite()) return runs.has_rising() || !course.has_fallen;
   if (!runs.has_rising() || course.last_at <= OverdueAt(runs) + kStepsOff) return false;
-  const double line = runs.rising().rate() * Growth(runs.rising().step(), course.last_at);
-  return !HasLine(runs) || course.reached <= kOverFirstSite * line;
+  return !HasLine(runs) || course.reached <= kOverFirstSite * LineAt(runs, course.last_at);
 }
 
 void RecipeCheck::Follow(const Ceiling& own, Recipe& change) const {

@@ -2,6 +2,7 @@
 // it works during an outage too. A pure state machine. docs/recipe.md has the rules.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -25,6 +26,8 @@ class RecipeCheck {
   // The run's steps by the site's model, and by the newest version that it has heard of. A loop may
   // follow either.
   void SetProgress(double held, double newest);
+  // The same for its tokens. A schedule by those leaps when more sites come to count.
+  void SetTokens(double held, double newest);
   // The steps so far are in this update or in none.
   void OnSeal(std::uint64_t update) { sealed_[update] = steps_; }
   void OnFate(std::uint64_t last_update);
@@ -61,13 +64,20 @@ class RecipeCheck {
     // The run's progress at its last step, and at the one before, which its loop has surely seen.
     double last_progress = 0;
     double seen_progress = 0;
-    double added = 0;  // The peak of groups that the loop has made in mid-run.
+    double last_tokens = 0;  // The same for LeastTokens.
+    double seen_tokens = 0;
+    bool has_fallen = false;  // Its warm-up is then over.
+    double added = 0;         // The peak of groups that the loop has made in mid-run.
   };
 
   // The run's step, if the site's own steps that have no verdict all count.
   [[nodiscard]] double Now() const;
   [[nodiscard]] bool IsFirstSite() const { return began_run_ && own_.author() == run_.author(); }
   [[nodiscard]] double StepsOff() const;
+  // That a schedule by tokens has come to.
+  [[nodiscard]] double LeastTokens() const { return std::max(held_tokens_, own_tokens_); }
+  // The most that the first site's warm-up can have reached. Zero once it is over.
+  [[nodiscard]] double LineAt(const Ceiling& runs, double now) const;
   [[nodiscard]] bool StatesSteps() const;
   [[nodiscard]] double OwnStatedStep() const;
   [[nodiscard]] double LargestOwnStep() const;
@@ -95,6 +105,13 @@ class RecipeCheck {
   std::uint64_t steps_ = 0;
   double progress_ = 0;  // These two are as in SetProgress.
   double newest_ = 0;
+  double held_tokens_ = 0;
+  double newest_tokens_ = 0;
+  double own_tokens_ = 0;
+  // LeastTokens when the last recipe came, and when the one before did, which was before the last
+  // was made.
+  double tokens_at_news_ = 0;
+  double tokens_before_news_ = 0;
   // The most that a loop's count of the run's steps can be. That count waits for the run, and
   // doesn't go back when the site's work turns out to count for less.
   double furthest_ = 0;

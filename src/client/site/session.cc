@@ -157,10 +157,17 @@ Status Session::CheckModel(const proto::Model& model) const {
 
 std::uint64_t Session::OnModel(const proto::Model& model) {
   held_ = model.label();
-  recipe_.SetProgress(progress().steps, newest_progress().steps);
+  TellRecipe();
   newest_ = FromProto(model.label().version());
   settled_ = std::max({settled_, abandoned_, model.settled_update()});
   return settled_;
+}
+
+void Session::TellRecipe() {
+  const Progress held = progress();
+  const Progress newest = newest_progress();
+  recipe_.SetProgress(held.steps, newest.steps);
+  recipe_.SetTokens(static_cast<double>(held.tokens), static_cast<double>(newest.tokens));
 }
 
 Result<proto::Gift> Session::Gift(const proto::Ask& ask) const {
@@ -280,7 +287,7 @@ std::vector<Fates::News> Session::TakeNews() {
     const auto* fate = std::get_if<Fate>(&each);
     if (fate == nullptr) continue;
     stock_.OnFate(fate->first_update, fate->last_update, fate->verdict == Verdict::kApplied);
-    recipe_.SetProgress(progress().steps, newest_progress().steps);
+    TellRecipe();
     recipe_.OnFate(fate->last_update);
   }
   return news;

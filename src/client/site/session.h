@@ -127,6 +127,7 @@ class Session {
 
  private:
   void DropNewest(const std::string& reason = Fates::kLostWithHub);
+  void TellRecipe();
   void TakeReceipt(const proto::Receipt& receipt);
 
   proto::Hello hello_;

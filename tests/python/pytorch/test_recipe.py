@@ -296,6 +296,7 @@ def test_a_declared_edit_may_be_far_larger_than_a_step(run):
 def test_a_declared_recipe_stops_a_site_that_differs_in_any_part(run):
     schedule = "--schedule=0:0", f"--schedule=60:{PEAK}"
     recipe_of(run, *schedule, "--setting=AdamW.betas=0.9,0.999", "--step-tokens=100")
+    recipe_of(run, "--setting=AdamW.eps=1e-8")
     sound = Loop(run, rate=warm_up, tokens_per_step=100)
     train(100, sound)
     with pytest.raises(RefusedError, match=r"betas is 0\.9,0\.95, and the run's is 0\.9,0\.999"):
