@@ -75,6 +75,28 @@ Our first form gave no sample until the site had finished one of that set. With 
 
 An earlier objection was that a loop which never reads the trial's set would get repeats for ever. It gets one: if that step has nothing of the trial's set, the search makes way as before.
 
+## Ranks that read a stream differently
+
+Every rank reads whole files, and trains the rows at its own positions. Only a docstring said that all must read alike.
+Two ranks that shuffled each file with their own seeds left 93 of 400 rows untrained, and the pass was done.
+
+| Option | Outcome |
+|---|---|
+| The first rank reads, and sends the rows | Not built. It pickles every row, and some can't be pickled |
+| Common seeds around each read | Not built. It misses a generator of the loop's own, and a row that only one rank can't read |
+| Comparing counts, or a few rows | Not built. It misses two ranks that each skip another row |
+| Accepting rows of which any field agrees | Not built. A constant field would hide a shuffle |
+| **A running CRC-32 of every row and every file's end** | Chosen. Augmented rows look like other rows, so such a job gives `key=` |
+
+A row is summed when it is read, since the loop may change it later. The ranks compare before their next message of any kind: one whose file ends early would otherwise ask for a file while the others ask for a vote.
+An object that can't be pickled is left out of the sum, as long as the rest tells the file's rows apart.
+
+On a crowded machine, a row cost 1 µs for an int, 8 µs for 4 kB of text, 9 to 14 µs for an array of 2,048 tokens, 42 µs for a list of those, and 0.6 ms for a 224-pixel image in floats.
+A site of one process pays nothing, and nor does a Trainer, whose first rank reads for all.
+
+A stream's `give_back` used to be a call that all ranks had to make, so one rank's call hung the site. It is now only noted, and the ranks exchange their notes before each batch and each step.
+With the comparison, that adds three small reductions to a step, and one for each file. We haven't timed them.
+
 ## What stays a limit
 
 - **A false word.** A loop that clears its gradients and still names their batches loses them. Only the loop knows what is in its gradients, since stacks keep them in buffers of their own.

@@ -73,7 +73,7 @@ def _table_of(rows: Any, first: int) -> Array | None:
     torch = sys.modules.get("torch")
     if not (is_array or (torch and type(rows) is torch.Tensor and rows.layout == torch.strided)):
         return None
-    [some] = _leaves_of(rows[first : first + 1 + 2**18 // (1 + math.prod(rows.shape[1:]))])
+    [some] = leaves_of(rows[first : first + 1 + 2**18 // (1 + math.prod(rows.shape[1:]))])
     numbers: Array = _field_of(some)
     return numbers.reshape(len(some), numbers.size // len(some))
 
@@ -86,7 +86,7 @@ def _rows_from(rows: Any, first: int) -> Iterator[list[Any]]:
             some = rows.__getitems__(indices)
     for index in indices:
         try:
-            yield [*map(_field_of, _leaves_of(some[index - first] if some else rows[index]))]
+            yield [*map(_field_of, leaves_of(some[index - first] if some else rows[index]))]
         except Exception:
             yield []
 
@@ -100,7 +100,7 @@ def _field_of(leaf: Any) -> Any:
         if kind in "biufc":
             array = np.stack([array.real, array.imag], -1) if kind == "c" else array
             return np.ascontiguousarray(array, np.int64 if kind in "biu" else np.float64)
-    return leaf if isinstance(leaf, bytes) else _bytes_of(leaf, Sketcher())
+    return leaf if isinstance(leaf, bytes) else bytes_of(leaf, Sketcher())
 
 
 def digest_of_rows(
@@ -193,12 +193,12 @@ def fixed_seeds() -> Iterator[None]:
 
 def _parts_of(value: Any, sketcher: Sketcher | None = None) -> Iterator[bytes]:
     """A sketcher gets the numbers that may have been rounded, and the parts then lack them."""
-    for leaf in _leaves_of(value):
+    for leaf in leaves_of(value):
         if not (sketcher and isinstance(leaf, set | frozenset) and not leaf):
-            yield _bytes_of(leaf, sketcher)
+            yield bytes_of(leaf, sketcher)
 
 
-def _bytes_of(leaf: Any, sketcher: Sketcher | None) -> bytes:
+def bytes_of(leaf: Any, sketcher: Sketcher | None) -> bytes:
     if isinstance(leaf, np.ndarray):
         return sketcher.outline_of(leaf) if sketcher else leaf.tobytes()
     if sketcher and isinstance(leaf, set | frozenset):  # Each process has its own order.
@@ -210,25 +210,25 @@ def _bytes_of(leaf: Any, sketcher: Sketcher | None) -> bytes:
     return pickle.dumps(leaf, protocol=4)
 
 
-def _leaves_of(value: Any) -> Iterator[Any]:
+def leaves_of(value: Any) -> Iterator[Any]:
     """Arrays, lists of numbers, and single things."""
     if isinstance(value, str | bytes | None) or type(value) in (bool, int, float, set, frozenset):
         yield value
     elif isinstance(value, Mapping):
         for key in sorted(value, key=str):
-            yield from _leaves_of((key, value[key]))
+            yield from leaves_of((key, value[key]))
     elif isinstance(value, list | tuple):
         if {*map(type, value)} <= {int, float}:
             yield value
         else:
-            yield from itertools.chain.from_iterable(map(_leaves_of, value))
+            yield from itertools.chain.from_iterable(map(leaves_of, value))
     elif (torch := sys.modules.get("torch")) and torch.is_tensor(value):
         dense = value.detach().cpu().to_dense()
         yield (dense.double() if dense.is_floating_point() else dense).numpy()
     elif hasattr(value, "__array__") or hasattr(value, "__array_interface__"):
         array = np.asarray(value)
-        yield from _leaves_of(array.tolist()) if array.dtype.hasobject else [array]
+        yield from leaves_of(array.tolist()) if array.dtype.hasobject else [array]
     elif getattr(value, "__dict__", None):
-        yield from _leaves_of(vars(value))
+        yield from leaves_of(vars(value))
     else:
         yield value

@@ -9,13 +9,14 @@ import time
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from copy import copy
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
 
 from headwater.data import Data
 from headwater.errors import HeadwaterError
+from headwater.samples.readings import ENDED, FAILED, Key, Reading
 from headwater.samples.register import Numbers, Register
 from headwater.samples.supply import Iteration, Out, Part, Supply
 from headwater.samples.tickets import LINE, Stubs
@@ -42,6 +43,7 @@ class File:
     rows_read: int = 0
     untrained: int = 0  # Rows that have been read. Until the file's end, one is read ahead.
     has_failed: bool = False  # Steps won't hold all of its rows.
+    unclear: set[int] = field(default_factory=set)  # For Reading.add_row.
 
 
 class Files(Supply):
@@ -58,7 +60,10 @@ class Files(Supply):
         least: int = 1,
         part: Part = (0, 1),
         alone: bool = False,
+        key: Key | None = None,
     ) -> None:
+        self._key = key
+        self._reading: Reading | None = None  # If other ranks read the files too.
         super().__init__(register, data, 1, part=part, alone=alone)
         self.is_mirrored = self.is_shared
         self._read, self._at_once = read, at_once
@@ -74,6 +79,8 @@ class Files(Supply):
         self._ready: dict[Line, None] = {}  # In the order in which they come.
         self._skipped: list[list[Line]] = []  # They come after the next step.
         self._skips: Counter[Line] = Counter()
+        if self.is_shared and (peers := self._host.peers):
+            self._reading = Reading(peers, self._key)
         super()._open()
 
     def begin_iteration(self) -> Iteration:
@@ -89,6 +96,9 @@ class Files(Supply):
         """The whole site's batch. It is empty at the data's end."""
         self._check_caller()
         self._follow_site()
+        if self.is_mirrored:
+            self._compare()
+            self.register.share_given_back()
         while True:
             with self._lock:
                 lines = self._next_lines() if self._has_work() else []
@@ -133,6 +143,7 @@ class Files(Supply):
     def _hand_out_lines(
         self, lines: list[Line], iteration: Iteration | None
     ) -> tuple[list[Any], Stubs]:
+        self._compare()
         self.has_run_out = not lines
         fills = [*itertools.islice(itertools.cycle(lines), max(0, self._fewest_rows - len(lines)))]
         rows = [*map(self._rows.get, lines), *(copy(self._rows[each]) for each in fills)]
@@ -242,17 +253,32 @@ class Files(Supply):
 
     def _read_on(self, file: File) -> bool:
         try:
-            row = next(file.reader)
-        except StopIteration:
-            return False
-        except BaseException:  # It ends the reader too.
+            if (row := next(file.reader, file)) is file:
+                self._note(file, ENDED)
+                return False
+            if self._reading:
+                self._reading.add_row(file.index, row, file.unclear)
+        except BaseException:  # The file is read no further.
             file.has_failed = True
+            self._note(file, FAILED)
             raise
         self._fronts.append(line := file.number << ROW_BITS | file.rows_read)
         self._rows[line] = row
         file.rows_read += 1
         file.untrained += 1
         return True
+
+    def _note(self, file: File, event: int) -> None:
+        if self._reading:
+            self._reading.add(file.index, event)
+
+    def _compare(self) -> None:
+        if self._reading:
+            self._reading.compare()
+
+    def _from_first_rank(self, numbers: Numbers) -> Numbers:
+        self._compare()
+        return super()._from_first_rank(numbers)
 
     def _pass_over_failed(self) -> None:
         for file in [

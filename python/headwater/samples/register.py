@@ -106,6 +106,7 @@ class Register:
         self._unstepped: Named = {}  # The last that were named, if no step has followed.
         self._own: Named = {}  # A step has trained them, and only this rank knows.
         self._trained: Named = {}  # All ranks know, and the library has yet to count the step.
+        self._given_back: Named = {}  # Of mirrored supplies. Only this rank knows.
         self._wholes: list[Stubs] = []  # The batches that the last mark stands for.
         self._latest = self._last_trained = NO_STUBS  # As the loop gave them.
 
@@ -172,10 +173,23 @@ class Register:
         if self._named:
             self._named = _less(self._named, stubs)
         self._unstepped = _less(self._unstepped, stubs)
-        self._skip(self._by_supply(stubs))
+        named = self._by_supply(stubs)
+        mirrored = {x: named.pop(x) for x in [*named] if x.is_mirrored}
+        with self.lock:
+            self._given_back = _joined(self._given_back, mirrored)
+            for supply, own in named.items():
+                supply.skip(own)
+
+    def share_given_back(self) -> None:
+        """On every rank, since one of them may have given rows back by itself."""
+        with self.lock:
+            given, self._given_back = self._given_back, {}
+        if self._has_mirrors:
+            self._skip({x: stubs for x, stubs in given.items() if x in self.holding})
 
     def before_plan(self) -> None:
         """On every rank. The plan depends on the files that the step ends."""
+        self.share_given_back()
         if self._has_mirrors or not self.host.peers:
             self.settle()
         for supply, stubs in _joined(self._own, self._trained).items():
