@@ -154,7 +154,9 @@ def try_run(first, second, tolerances):
         errors.append(distance(job, exported))
         assert max(errors) < tolerances[0] and errors[-1] < tolerances[1], errors
         job.freeze()
-        pushed, deadline = hub.push(exported), time.monotonic() + PATIENCE_S
+        # The two stacks' jobs have different context lengths.
+        pushed = hub.push(exported, settings={"model.max_position_embeddings": None})
+        deadline = time.monotonic() + PATIENCE_S
         assert distance(job, pushed) > 0.5
         while (error := distance(job, pushed)) > tolerances[1]:
             assert time.monotonic() < deadline, error

@@ -64,9 +64,9 @@ class Copies:
         self._pairs = [(old, now.get(name, old)) for name, old in self._old.items()]
         self._pairs = [(old, new) for old, new in self._pairs if old.shape == new.shape]
         self._native, self._phase, self._used = site._native, phase, ""
-        by_values = {
-            _key_of(old): (old, new) for old, new in self._pairs if len({*old.tolist()}) > 4
-        }
+        # A parameter that stays at the site shows nothing of which weights another model has.
+        telling = [pair for pair in self._pairs if not torch.equal(*pair)] or self._pairs
+        by_values = {_key_of(old): (old, new) for old, new in telling if len({*old.tolist()}) > 4}
         own = {each.untyped_storage().data_ptr() for each in map(plain, model.parameters())}
         self._found = [
             (module, each, *pair)
