@@ -39,4 +39,11 @@ We also deleted the second copy of the revocations, since the ledger has them. A
 - **The comparison of ledgers stayed,** though we had planned to delete most of it. Disks that are put back from a backup fork one start, and snapshots and repairs from a peer rely on that check.
 - **A cut-off hub on an older disk still admits no new site.** We had expected that it could now trust a site's newer model. But [the case that broke that](bugs/cut-off-reboot-admits-no-site.md) has one start on both sides.
 - **A restarted spare still doesn't start from its copy.** Its disk now names its start, but not in a run of an earlier release, and a copy of a forked start would be moved into the store and pruned. A runbook step gives the backup.
-- **Starts that 0.4.0 made with `format --again` are all `unnamed`.** Only their ledgers tell them apart now, so the upgrade has a step to delete the older disks.
+
+## Starts of earlier releases
+
+Starts that 0.4.0 made with `format --again` are all `unnamed`. We first let a machine adopt its disk's count of formats, so an upgraded run served a disk that 0.4.0 had refused.
+A machine of an unnamed start now reads the notes that `format` left in `DIR/formatted`, and refuses a disk with a lower count. `restripe` gives its disks the highest count of the old ones. A store that was taken over has no count of its own, so those disks pass everywhere.
+
+Two checks of 0.4.0 are still missing in such a run. A spare was never formatted, and heard the count from machine 0 in a field that the protocol has lost. `test_an_upgraded_run_refuses_a_spare_from_before_format_again` is expected to fail.
+The note of the history beside the disk is no longer read either. It covered a machine that wasn't formatted again, whose old disk now shows only by its ledger, once it hears another hub. That case has no test.

@@ -418,8 +418,9 @@ Result<std::unique_ptr<Hub>> Hub::Start(HubOptions options) {
                                                  added.error().message)};
   }
   auto files = std::make_unique<WatchedFiles>(FileSystem::Real());
+  const DiskOrigin origin{OriginOf(options.config, options.tls).authority, options.restarts};
   auto disk = MachineDisk::Open(options.config, options.self, options.machine, options.data_dir,
-                                options.runtime_dir, *files, OriginOf(options.config, options.tls));
+                                options.runtime_dir, *files, origin);
   HW_TRY(disk);
   NoteExpected(FileSystem::Real(), options.data_dir / kClaimFile);
   std::error_code ignored;

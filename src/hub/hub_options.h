@@ -28,6 +28,7 @@ struct HubOptions {
   TlsContext tls;
   std::filesystem::path data_dir;
   std::filesystem::path runtime_dir;  // In memory, so that a reboot empties it.
+  std::uint64_t restarts = 0;         // As in DiskOrigin. A disk with fewer is refused.
   GivenWeights first_weights;
   // Fails if this machine can't begin a run with that model.
   std::function<Status(const Layout&)> fits;

@@ -104,6 +104,10 @@ Status CheckPlace(const Path& folder, const DiskOwner& found, const DiskOwner& w
         "or cluster file, put the right one back. Otherwise move that folder away, or give this "
         "hub another with --data",
         kOfASiblingRun, found.run);
+  } else if (found.origin.restarts < wanted.origin.restarts) {
+    cause =
+        "is from before an earlier release's `format --again` started the run over. Move that "
+        "folder away, or give this hub another with --data";
   } else if (found.stripes != wanted.stripes) {
     cause = fmt::format(
         "is from a run with stripes = {}, and the cluster file now has {}, so put the file back, "

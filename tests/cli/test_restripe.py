@@ -7,6 +7,7 @@ import signal
 
 import pytest
 from command import REGIONS, call, eventually, objects, output, refusal
+from earlier_start import EarlierStart, note_formats
 from headwater_lab.running.ports import reserve_ports
 from headwater_lab.running.rot import flip
 from hubs import Hubs
@@ -278,8 +279,8 @@ def test_a_disk_that_has_yet_to_fetch_the_run_is_not_called_a_run_without_versio
 
 @pytest.mark.parametrize("old_head", [True, False], ids=["with-old-head", "spare-alone"])
 def test_a_spares_disk_of_a_run_that_was_started_over_is_served_once_restriped(tmp_path, old_head):
-    with Hubs(tmp_path, "beat = 0.2\ntakeover_s = 2", spares=1) as hubs:
-        hubs.start_over()
+    with Hubs(tmp_path, "beat = 0.2\ntakeover_s = 2", spares=1, options=["--run=old"]) as hubs:
+        EarlierStart(hubs)
         hubs.serve_all()
         hubs.serve("north", 1)
         hubs.site("oslo", "east", values=VALUES)
@@ -299,6 +300,7 @@ def test_a_spares_disk_of_a_run_that_was_started_over_is_served_once_restriped(t
             output(*restripe(hubs, region))
         for region in REGIONS:
             take_new_disks(hubs, region)
+        note_formats(hubs, "north", 2)  # The spare's store has no count of them.
 
         hubs.serve_all()
         head = hubs.processes["north"]

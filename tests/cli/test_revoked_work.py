@@ -1,10 +1,10 @@
 """No work that came with a revoked credential reaches a version, and a renewal costs none."""
 
 import shutil
-import subprocess
 
 import pytest
 from command import call, eventually, objects, output, refusal
+from earlier_start import EarlierStart
 from headwater_lab.running.ports import reserve_ports
 from hubs import Hubs
 
@@ -106,32 +106,10 @@ def test_a_renewal_during_a_cut_costs_no_work(tmp_path, days):
 
 
 def test_a_run_of_an_earlier_release_keeps_its_sites_credentials_but_no_shared_one(tmp_path):
-    """Those releases made certificates like these, with no id of a start."""
-
-    def certify(file, subject, *options):
-        new = ("-newkey=ed25519", "-nodes", "-keyout", tmp_path / "key", "-out", tmp_path / "cert")
-        words = ["openssl", "req", "-x509", *new, f"-subj=/O=old/{subject}", *options]
-        subprocess.run(words, check=True, capture_output=True)
-        file.parent.mkdir(parents=True, exist_ok=True)
-        file.write_text((tmp_path / "key").read_text() + (tmp_path / "cert").read_text())
-
-    def issue(file, subject):
-        certify(file, subject, "-CA", authority, "-addext=basicConstraints=critical,CA:FALSE")
-        file.write_text(file.read_text() + issuer)
-        return file
-
     with Hubs(tmp_path, SETTINGS, options=["--run=old"], regions=["north"]) as hubs:
-        shutil.rmtree(hubs.folder / "credentials")
-        shutil.rmtree(hubs.home("north") / "data")
-        certify(authority := hubs.folder / "credentials/authority.pem", "OU=authority")
-        issuer = (tmp_path / "cert").read_text()
-        issue(hubs.folder / "credentials/hub-north.pem", "OU=hub/L=north")
-        shared = issue(hubs.folder / "credentials/site-north.pem", "OU=site/L=north")
-        own = issue(tmp_path / "oslo.pem", "OU=site/L=north/CN=oslo")
-        output("init", hubs.folder)
-        (hubs.folder / "permit-to-begin").write_text("unnamed")
-        hubs.first_disks()
-        hubs.give("north")
+        start = EarlierStart(hubs)
+        shared = start.issue(hubs.folder / "credentials/site-north.pem", "OU=site/L=north")
+        own = start.issue(tmp_path / "oslo.pem", "OU=site/L=north/CN=oslo")
         hubs.serve_all()
         hubs.site("oslo", "north", own)
         hubs.site("bergen", "north")

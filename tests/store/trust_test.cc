@@ -201,6 +201,7 @@ TEST_F(StoreTest, ARunOfTheSameNameIsToldByItsAuthorityAndItsFormats) {
   EXPECT_EQ(open({.authority = {1, 1}}), "");
   const auto before = disk_.Copy(kData);
   EXPECT_THAT(open({.authority = {2, 2}}), HasSubstr("an earlier start of this one"));
+  EXPECT_THAT(open({.authority = {1, 1}, .restarts = 1}), HasSubstr("format --again"));
   EXPECT_EQ(disk_.Copy(kData), before);
 }
 

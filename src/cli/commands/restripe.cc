@@ -311,6 +311,15 @@ Result<std::optional<Version>> WriteDisks(const ClusterFolder& cluster, RegionId
                                           const Path& folder) {
   DiskOwner owner = old.head().owner;
   owner.stripes = cluster.config.stripes;
+  // No machine may take its new disk for one from before `format --again`. A spare was never
+  // formatted, so a store that it took over has no count.
+  for (const auto* stores : {&old.stripes, &old.replaced}) {
+    for (const FoundStore& store : *stores) {
+      const std::uint64_t restarts =
+          store.incarnation > 0 ? UINT64_MAX : store.disk.owner.origin.restarts;
+      owner.origin.restarts = std::max(owner.origin.restarts, restarts);
+    }
+  }
   NewHub hub(old.ledger);
   for (owner.stripe = 0; owner.stripe < owner.stripes; ++owner.stripe) {
     const Path disk = folder / cluster.MachineName(region, owner.stripe);

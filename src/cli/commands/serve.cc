@@ -167,6 +167,17 @@ Status MayBegin(const SharedFirstModel& model, const ClusterConfig& config, cons
   std::abort();
 }
 
+// Earlier releases noted each format of a machine in its folder. Their starts have no id, so only
+// that count tells a disk from before `format --again`.
+Result<std::uint64_t> CountRestarts(const ClusterFolder& cluster, const TlsContext& tls,
+                                    RegionId region, MachineId machine) {
+  if (tls.identity().starts.front() != kUnnamedStart) return 0;
+  const auto notes = ReadIfAny(cluster.dir / "formatted" / cluster.MachineName(region, machine));
+  HW_TRY(notes);
+  const auto formats = static_cast<std::uint64_t>(std::ranges::count(notes->value_or(""), '\n'));
+  return std::max<std::uint64_t>(formats, 1) - 1;
+}
+
 Result<HubOptions> OptionsFor(const MachineArguments& arguments) {
   const auto cluster = ClusterFolder::Load(arguments.dir);
   HW_TRY(cluster);
@@ -188,6 +199,8 @@ Result<HubOptions> OptionsFor(const MachineArguments& arguments) {
   }
   const auto first_model = FindFirstModel(*cluster);
   HW_TRY(first_model);
+  const auto restarts = CountRestarts(*cluster, *tls, *self, *machine);
+  HW_TRY(restarts);
   return HubOptions{
       .config = cluster->config,
       .live = std::make_shared<LiveConfig>(cluster->config, *self, cluster->dir / kClusterFile),
@@ -196,6 +209,7 @@ Result<HubOptions> OptionsFor(const MachineArguments& arguments) {
       .tls = tls->InBranch(cluster->config.branch()),
       .data_dir = data,
       .runtime_dir = *runtime,
+      .restarts = *restarts,
       .first_weights = cluster->config.backup.empty() ? WeightsOf(*first_model, cluster->config)
                                                       : FindFirstBackup(*cluster),
       .fits = std::bind_front(MayBegin, *first_model, cluster->config),
