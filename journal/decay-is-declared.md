@@ -63,6 +63,13 @@ With their defaults, 101 optimizers were not asked. Of those, FTRL, Fromage, Ner
 A joined step of fused AdamW over 300 tiny tensors took 9.2 to 9.6 ms of the loop's thread before, and takes 8.7 to 10.8 now. With a stated formula it takes 9.3 to 11.8.
 Those are the medians of three alternating runs on a busy machine.
 
+## The decay takes from the work too
+
+A site gives its decay `t` back by dividing its weights by `1 - t`, which enlarges its work alike. Until 0.5.0 the hub took `t` only off the regional model, so work counted `1 / (1 - t)` times.
+That is at most 6.7%, since a site gives back at most 1/16, and 0.1% in a round of ten usual steps. We found it because a test with a decay of 5% a step failed on a busy machine, where more of its rounds have one step.
+Its weights must settle at 2. With about 18, 40 and 120 versions they ended at 2.077, 2.099 and 2.105, which is 2 / 0.95. The hub now multiplies the round's updates by `1 - t` too, and they end at 1.990, 2.000 and 2.000.
+The site's own weights still lie up to that share higher, as it trains without the decay that it has given back. The study in lab/study keeps the old arithmetic.
+
 ## Seen on the way
 
 A hub learns the gain from its first version. With a user's own `outer_rate` of 2, the decay in the very first delta therefore acted twice. The default rule begins at a gain of 1, so it isn't affected.

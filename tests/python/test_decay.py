@@ -42,6 +42,16 @@ def test_reported_decay_acts_once_on_values_without_gradient(tmp_path):
     assert drift < 0.001
 
 
+def test_reported_decay_leaves_a_steps_work_at_its_size(plain_run):
+    weights = np.ones(256, np.float32)
+    site = plain_run.join(OpenSite, {"w": weights})
+    weights *= np.float32(0.95)
+    weights += 1
+    site.step(1, decay=0.05)
+    site.leave(PATIENCE_S)
+    assert plain_run.exported()["w"] == pytest.approx(1.95)
+
+
 def test_values_that_no_site_writes_stay_beside_others_that_shrink(tmp_path):
     first = np.random.default_rng(0).standard_normal(4096, np.float32)
     with LocalRun(tmp_path / "run", hub="") as run:

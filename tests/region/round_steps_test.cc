@@ -96,6 +96,7 @@ TEST_F(RoundStepsTest, AddsEachTensorsDecayAfterWhiteningAndToValuesThatNoUpdate
     Floats expected = Step(updates);
     for (std::size_t tensor = 0; tensor < decay.size(); ++tensor) {
       const Range range = layout_.tensor(tensor);
+      Scale(1 - decay[tensor], range.Of(expected));
       AddScaled(range.Of(regional_), -decay[tensor], range.Of(expected));
     }
     EXPECT_EQ(Step(updates, 0, decay), expected);

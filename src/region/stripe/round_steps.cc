@@ -220,6 +220,8 @@ void RoundSteps::Make(std::span<const WeightedUpdate> updates, float gathered_we
       for (const Panel& panel : band.panels) {
         if (panel.tensor >= decay.size() || decay[panel.tensor] == 0) continue;
         const Range own = From(band.values.first, panel.values);
+        // Sites give the decay back to their work too, so it takes from both.
+        Scale(1 - decay[panel.tensor], own.Of(step));
         AddScaled(own.Of(regional), -decay[panel.tensor], own.Of(step));
       }
       return step;

@@ -32,7 +32,7 @@ class RoundSteps {
 
   // Hands each band of the step to `take`, on several threads. The weights of what was gathered are
   // multiplied by `gathered_weight`. The step also takes the share `decay` off each tensor
-  // of R, as far as there are shares.
+  // of R and of the updates, as far as there are shares.
   void Make(std::span<const WeightedUpdate> updates, float gathered_weight,
             std::span<const float> decay, const Taker& take);
 
