@@ -23,12 +23,25 @@ An earlier trial left three cases open.
 |---|---|
 | A declared write before the first step passed for a load | The undeclared parameters tell whether there was a load. Only if all are declared is a restart's first difference taken for one, which costs a step |
 | A target network that `load_state_dict` fills | A load of a module with no trained parameter is a plain write. So it is work in a block or with `edits=`, and otherwise an error that names `buffers=` |
-| A write between two optimizers, where the copy is behind | In a block it is work. Outside one, a sample of 64 values is compared, and a write that misses it is a part of the step. An exact answer needs a second copy, or two more passes for checksums in every step of Muon beside AdamW |
+| A write between two optimizers, where the copy is behind | In a block it is work. Outside one, [checksums](#between-two-optimizers) show it |
 
 Among torch's layers, only embeddings with `max_norm` write to a parameter in their forward pass. Declaring them outright would let a load through `.data` pass in a model that has only such tables.
 A renormalization never makes a value larger, so just that is allowed. The stacks needed nothing: the site compares masters, which only their optimizers and loads write, and a router's biases are buffers.
 
 A block is compared at its start, so all that it writes is work. Lightning opens its block inside the optimizer's closure, where L-BFGS has already moved the weights. The first form would have undone those moves, so a closure is now marked.
+
+## Between two optimizers
+
+The first form compared 64 values of each tensor there, so a write to one row went out as work.
+
+| Option | Verdict |
+|---|---|
+| A second copy | Not built. It costs the weights' memory again on a host |
+| Torch's counts of writes | Not built. They miss `.data`, and would stop a loop that swaps weights out and back |
+| Checksums after the first step and before the next | Chosen. Each tensor's bits are summed by rows and by columns of 1,021 values. A write escapes only if it keeps every one of those sums |
+
+On one thread of a crowded CPU, the two passes over 100 tensors take 27 ms for 10M values in fp32, 18 ms in bf16, and 4 to 7 ms for 10,000 values. So such a step of 0.4 s pays about 10% with the comparison before it, and a block saves the 7%. Nothing was measured on a GPU.
+Optimizers in the backward pass and a stack's steps of its masters keep the sample. There may be one such step for each tensor, so the passes would grow with the square of the model. Only hooks and the stack's own code run between them.
 
 ## Rounding
 

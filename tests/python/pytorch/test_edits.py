@@ -52,6 +52,27 @@ def test_a_write_between_two_optimizers_is_named(plain_run, device):
     assert_climbed(plain_run, loop.finish()["critic"], 3)
 
 
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("name", ["stepped", "due"])
+@pytest.mark.parametrize("write", ["one value", "signs", "swap"])
+def test_a_write_to_few_values_between_two_optimizers_is_named(run, device, dtype, name, write):
+    first = torch.rand(10_000, 16, generator=torch.Generator().manual_seed(0)).to(dtype)
+    model = nn.ParameterDict([(key, first.clone()) for key in ("stepped", "due")]).to(device)
+    both = [torch.optim.SGD([each], RATE) for each in model.values()]
+    loop = Climber(run, model, both)
+    loop.climb(3, *both)
+    loop.climb(1, both[0])
+    rows = model[name].data
+    if write == "one value":
+        rows[4321, 5] += 0.5
+    else:
+        rows[[4321, 4322]] = -rows[[4321, 4322]] if write == "signs" else rows[[4322, 4321]]
+    written = rows.clone()
+    with pytest.raises(headwater.HeadwaterError, match=f"'{name}' {UNDECLARED}"):
+        both[1].step()
+    assert (loop.finish()[name] - first).abs().max() < 0.02 < (written.cpu() - first).abs().max()
+
+
 def test_a_block_holds_the_writes_before_between_and_after_its_optimizers(plain_run, device):
     model = make_model("v", "w").to(device)
     both = [torch.optim.SGD([model[name]], RATE) for name in model]

@@ -124,14 +124,15 @@ def usual(group, _):
     return group["lr"] * group["weight_decay"]
 
 
-def idle_steps(loop, steps):
+def idle_steps(loop, steps, step=None):
     """With no gradient. The rate is zero until the hub knows the gain, from a first version."""
     loop.model["w"].grad = torch.zeros_like(loop.model["w"])
     [group] = loop.optimizer.param_groups
     rate, group["lr"] = group["lr"], 0
-    step_until(lambda: loop.site.version.number >= 2, loop.optimizer.step)
+    step = step or loop.optimizer.step
+    step_until(lambda: loop.site.version.number >= 2, step)
     group["lr"], end = rate, loop.site._steps + steps
-    step_until(lambda: loop.site._steps == end, loop.optimizer.step)
+    step_until(lambda: loop.site._steps == end, step)
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
@@ -145,6 +146,32 @@ def test_a_stated_decay_is_in_no_update(tmp_path, dtype):
         idle_steps(loop, 300)
         left = loop.finish()["w"].float().mean().item() / 1.5
     assert left == pytest.approx((1 - 2e-4) ** 300, abs=0.01)
+
+
+def test_a_loop_that_decays_by_hand_is_told_how_to_make_that_act_once(run, tmp_path):
+    def start(run, **stated):
+        model = nn.ParameterDict({"w": torch.linspace(1, 2, 4000)})
+        model["w"].grad = torch.zeros(4000)
+        return Climber(run, model, optim.SGD(model.parameters(), 1e-3), **stated)
+
+    def step():
+        loop.optimizer.step()
+        loop.model["w"].data.mul_(1 - loop.optimizer.param_groups[0]["lr"])
+
+    def step_in_block():
+        with loop.site.training():
+            step()
+
+    loop = start(run)
+    step()
+    advice = r"weight decay.* `with site.training\(\):` block, and also .* decay=lambda group"
+    with pytest.raises(headwater.HeadwaterError, match=advice):
+        step()
+    with LocalRun(tmp_path / "amplifying", GAIN) as amplifying:
+        loop = start(amplifying, decay=lambda group, parameter: group["lr"])
+        idle_steps(loop, 100, step_in_block)
+        left = loop.finish()["w"].mean().item() / 1.5
+    assert left == pytest.approx((1 - 1e-3) ** 100, abs=0.02)
 
 
 @pytest.mark.parametrize("settings", [{"weight_decay": 1.2}, {"shrinking": 1.2}, {}])

@@ -19,6 +19,7 @@ from headwater.events import say
 from headwater.pytorch.devices.passes import MARGINS, USUAL_WEIGHT
 from headwater.pytorch.model.sampled import Values
 from headwater.pytorch.model.tensors import Inventory, ModelTensor, Role
+from headwater.pytorch.steps.checksums import Checksums
 from headwater.pytorch.steps.gauge import Gauge
 from headwater.pytorch.steps.memory import Found, Memory
 
@@ -50,6 +51,7 @@ class Edits(Gauge):
         self._trained: set[ModelTensor] = set()
         self._is_ahead = False  # The model has an optimizer's step that the copy lacks.
         self._is_in_block = False
+        self._checksums = Checksums(memory, but=self._declared | self._tables)
         self._warned: set[str] = set()
         self._steps = self._keeps = self._loads = 0
         self._writes: list[int] = []  # Torch's count for each parameter.
@@ -102,6 +104,8 @@ class Edits(Gauge):
         if self._is_in_block:
             self._find_edits(before)
         elif not is_exact:  # Between two optimizers, the copy is behind.
+            if (found := self._checksums.compare()) is not None:
+                self._judge(found, self._checksums.tensors, Change.WRITE)
             self._compare_sample(before, Change.WRITE)
         elif self._memory.has_replicas:  # This rank's copy lacks their shares.
             self._compare_sample(before, meaning)
@@ -111,11 +115,24 @@ class Edits(Gauge):
         self._is_ahead = True
         self._trained.update(self.parameters[index] for index in trained)
         self._writes = self._count_writes()
+        self._checksums.forget()
         self._read_after_step()
+
+    def expect_optimizer(self) -> None:
+        """Comes after an optimizer's step that leaves the site's step open."""
+        # Those two are a stack's or autograd's steps, of which there may be one for each tensor.
+        has_masters = any(each.copy is not None for each in self.parameters)
+        if not (self._is_in_block or has_masters or torch._C._current_graph_task_id() != -1):
+            self._checksums.take()
+
+    def after_writing(self) -> None:
+        self._checksums.renew()
+        super().after_writing()
 
     def begin_block(self) -> None:
         """Comes after a look. Until the step's end, whatever the loop writes is a part of it."""
         self._is_in_block, self._writes = True, self._count_writes()
+        self._checksums.forget()
 
     def end_block(self) -> None:
         """Comes before the end of the block's step, if that is still open."""
@@ -141,6 +158,7 @@ class Edits(Gauge):
     def undo_writes(self) -> None:
         """For a step that has trained nothing. A clamp may have followed it all the same."""
         self._is_ahead = False
+        self._checksums.forget()
         if not (self.drops_step or self.is_loading):
             found = self._memory.compare(self._declared, self._tables, puts_back=Found.WRITE)
             self.readings.read(found, self._use_undone)
@@ -150,6 +168,7 @@ class Edits(Gauge):
         """The copy has taken in all that was written, or the model has got the copy back."""
         self._keeps += 1
         self._is_ahead, self.is_suspect = False, None
+        self._checksums.forget()
 
     def begin_step(self, may_read_late: bool) -> None:
         """Comes last in a site's step."""
@@ -292,9 +311,12 @@ class Edits(Gauge):
 
 def _cures(name: str) -> str:
     return (
-        "If the change is a part of training, as a clamp or a mask is, make it and the optimizer's "
-        "step in one `with site.training():` block, or make it under `with site.editing():`, or "
-        f"pass edits=[{name or 'its name'}] to headwater.join"
+        "If the change is weight decay, leave it to the optimizer's weight_decay. Or make it and "
+        "the optimizer's step in one `with site.training():` block, and also give headwater.join "
+        "decay=lambda group, parameter: ..., which returns the share that your loop and the "
+        "optimizer together take in a step. Without decay=, hubs make it act several times. "
+        "If it is another part of training, as a clamp or a mask is, make it in that block, or "
+        f"under `with site.editing():`, or pass edits=[{name or 'its name'}] to headwater.join"
     )
 
 

@@ -81,7 +81,7 @@ class Memory:
         trained = (each.local for each in holdings if each.tensor.role is Role.PARAMETER)
         self.device = devices.pop() if any(map(_is_on_device, trained)) else None
         self.on_device = self.device and DeviceWeights(holdings, self.device)  # Its parameters.
-        self._holdings = holdings
+        self.holdings = holdings
         self.tensors = [each.tensor for each in holdings]
         self.has_replicas = any(each.replicas or each.relays for each in holdings)
         self.slots = [
@@ -96,7 +96,7 @@ class Memory:
 
     def add_to(self, native: _native.Site) -> None:
         hosts = {slot.holding: slot.host for slot in self.slots}
-        for holding in self._holdings:
+        for holding in self.holdings:
             spec, host = holding.spec, hosts.get(holding)
             values: object = holding.mine.count
             if host is not None:
@@ -109,13 +109,13 @@ class Memory:
 
     def hand_over(self) -> None:
         """Comes before the library reads its copy. Only the host can code buffers."""
-        with self._in_order():
+        with self.in_order():
             for slot in self.slots if self.device else ():
                 slot.host.copy_(slot.kept)
 
     def take(self, is_merge: bool = False) -> None:
         """Overwrites the model with what the library has written. A merge writes no buffer."""
-        with self._in_order():
+        with self.in_order():
             for slot in self.slots:
                 if is_merge and slot.is_buffer:
                     continue
@@ -161,7 +161,7 @@ class Memory:
         is_write = (most == Move.FAR) | ((most == Move.SHRANK) & (moved >= FEWEST_SHRUNK))
         found = (most > Move.NONE).long() + is_write
         if (self.on_device and puts_back is Found.WRITE) or Found.SAME < found <= puts_back:
-            with self._in_order():
+            with self.in_order():
                 for slot in self._parameter_slots(but={*free, *tables}):
                     slot.push()
                 if self.on_device:
@@ -173,7 +173,7 @@ class Memory:
 
     def distance(self, tensors: Tensors) -> float:
         """Of this rank's share of them from the copy. It waits for a device."""
-        with self._in_order():
+        with self.in_order():
             pairs = self._copies_of(tensors)
             norms = [torch.dist(x.read().to(kept).float(), kept.float()) for x, kept in pairs]
             norm = float(torch.stack(norms).norm()) if norms else 0
@@ -181,19 +181,19 @@ class Memory:
 
     def scale_changes(self, factors: Mapping[ModelTensor, float]) -> None:
         """Of this rank's share of those parameters since the copy was taken."""
-        with self._in_order():
+        with self.in_order():
             for holding, kept in self._copies_of(factors):
                 holding.write(kept.lerp(holding.read().to(kept), factors[holding.tensor]))
 
     def pull(self, is_suspect: torch.Tensor | None = None) -> None:
-        with self._in_order():
+        with self.in_order():
             for slot in self.slots:
                 slot.pull()
             if self.on_device:
                 self.on_device.pull(is_suspect)
 
     def push(self) -> None:
-        with self._in_order():
+        with self.in_order():
             for slot in self.slots:
                 slot.push()
             if self.on_device:
@@ -219,5 +219,5 @@ class Memory:
             return self.on_device.copies_of(tensors)
         return ((x.holding, x.kept) for x in self._parameter_slots() if x.holding.tensor in tensors)
 
-    def _in_order(self) -> AbstractContextManager[None]:
+    def in_order(self) -> AbstractContextManager[None]:
         return self.on_device.bus.in_order() if self.on_device else nullcontext()
