@@ -385,6 +385,9 @@ def test_a_restarted_hub_that_is_behind_takes_back_none_of_a_sites_counts(tmp_pa
         goal = other.site.version.number + versions
         step_until(lambda: watched.site.version.number > goal, count, lambda: other.climb(1))
 
+    def is_applied_after(update):
+        return any(r.verdict == "applied" and r.last_update > update for r in loop.site.receipts)
+
     with run.served_apart() as hubs:
         loop, other = (
             keeping(run, region, ints=made.long(), floats=made.clone())
@@ -397,6 +400,9 @@ def test_a_restarted_hub_that_is_behind_takes_back_none_of_a_sites_counts(tmp_pa
             pass_together(other, 5)
             run.serve("north")
         pass_together(loop, 5)
+        # If the hub was slow to start, the open work is stale, and `leave` would fail.
+        answered = loop.site.receipts[-1].last_update
+        step_until(lambda: is_applied_after(answered + 1), count, lambda: other.climb(1))
         other.finish()
         count()
         weights = loop.finish()
