@@ -628,3 +628,23 @@ A second reader read every change to a test since 3180de6e. These were not recor
 
 Some outside scripts have copies that follow a break in the changelog, such as `resume` after a drain. Someone who didn't write those edits read them. One copy asks the opposite of its original, since a drain now outlasts a stop.
 The copy of the script for [a hub of another history](bugs/other-history-outlives-its-voters.md) passes though that bug is open, so it has likely lost its trigger.
+
+## After 0.4.0
+
+A second reader read the changed assertions of the fixes' tests. About 190 tests went or were renamed, most of them with the guesses, the size limit and `format`. Those were not all read one by one.
+
+| Check | Change | Reading |
+|---|---|---|
+| A disk from before `format --again` | `trust_test` lost the assertion, and two tests of real hubs went | It hid [a weaker P4](starts.md#starts-of-earlier-releases). The refusal and its checks are back, but a spare's is an expected failure |
+| The drawn pipelines of `test_tickets.py` | A failed sample was exempt from both counts, so failing all of them passed | Tightened. No sample may fail |
+| Two tests of loaders | They allowed repeats, one of them any number | Tightened. The ledger must list each repeat of that very sample, and there are at most four. 0.4.0 allowed none, but could lose samples |
+| P2, for a rank's fate | The promise got an exception, while its test stayed an expected failure | Undone. It is [an open bug](bugs/ranks-hear-different-fates.md) |
+| `test_unreported_decay_acts_once` | Deleted, since array loops must state their decay | A PyTorch loop's decay by hand has a test of its error, and of the model that the advice gives |
+| A round's decay in `round_steps_test` | It expects the decay to take from the updates too | As strict. It follows [a fix](decay-is-declared.md#the-decay-takes-from-the-work-too) |
+| A restarted hub that is behind, with the default `max_staleness` | Before its last step it now waits for an applied update from after the last restart | The test was wrong. A hub that took 35 versions to start made the open work stale, and `leave` rightly failed. With such a start forced, it failed four times of four. Its assertions are the same |
+| An only site's jump in tokens | A jump of 16 times must now be believed, where 0.4.0 held it | Weaker. The manual has the cost |
+| A site that counts each token eight times | It lost its mark of a known bug by adding `--sample-tokens=25` | Weaker than it looks: it says nothing of default settings |
+| The size limit's tests of the weigher, the screen and suspects | Deleted with it. The recipe's tests replace them | Weaker for a wrong rate under four times the peak, and for a wrong first site |
+| The audit's sites and most tests' loops | They state no largest step, as `inf` | Their marks are no real steps. So only the recipe's own tests meet that bound |
+| The lab's `repeats_have_a_cause` | Work that counts for under a half is a cause too | Follows the design, which deals such samples again |
+| A loss near zero | The test leaves out the level 0.3, where 15 of 2,000 looks were in doubt | Weaker than its name. [The page on a run's health](run-health.md) says so |

@@ -23,12 +23,15 @@ on. It calls no update lost until then. Only the newest update can be in doubt, 
 with a proof that the restarted rank could have no part in it. That failed 1 seed in 30, since a peer's vote to seal may rest on a call of its old connection.
 Taking the site's own decision out mended it: 600 seeds pass.
 
-**Limit.** A rank whose update is in no version, and whose peers have ended, gets no fate, since they might have heard a refusal. Its `leave` fails at its time limit.
+**Open.** A rank whose update is in no version, and whose peers have ended, gets no fate, since they might have heard a refusal. Its `leave` fails at its time limit.
 `test_a_rank_learns_its_updates_fate_though_its_hub_and_its_peer_ended` is expected to fail. Its rank had no receipt, and no fate after 80 s. One that had its receipt did learn of the loss.
 
-**No fate can be right there.** Take two runs in which rank 0 has sent its part, and has heard nothing. In the first, the hub dies before it judges the update. In the second, it refuses the update, tells only rank 1, and dies.
+**The rank can't know the reason there.** Take two runs in which rank 0 has sent its part, and has heard nothing. In the first, the hub dies before it judges the update. In the second, it refuses the update, tells only rank 1, and dies.
 Rank 1 then ends. A refusal reaches the ledger only with the next delta, so rank 0, the ledger and the next hub are the same in both runs. Yet rank 0 must hear the refusal in the second, and there was none in the first.
 To hold every refusal back until the ledger has it would mend that, but a cut-off region's broken site could then never start afresh.
+
+We took that for a true limit, and gave P2 an exception. It isn't one, so the exception is gone: once the update is too old for any version, "in no version" is true in both runs.
+To say so needs a new verdict that every rank would hear in place of a hub's own reason, or ranks would differ again. An update without credit also needs its age, which only a credit carries today. Neither is built.
 
 **An attempt to let `leave` fail sooner.** Once a hub with a late enough incarnation doesn't list the update, it is in no version either way. We made that the outcome of `leave`, with no fate yet.
 A rank whose peer only dialled 5 s later than it then ended with no fate, and with another reason than its peer's. Without the change, it hears the refusal. The change was undone,
