@@ -61,7 +61,7 @@ The last row is the price: that run was only slowed, and still got a warning and
 
 **A planned change of the mixture** took the sites' loss from 2.0 to 2.6, while the evaluated loss kept falling. `status` advised a restore for the next 10,000 steps.
 The sites' loss can't tell this from ruin. The ledger knows each set's samples, so it could see that the mixture changed. That was turned down, since a bad new data set is just when the alarm is wanted, and a loop with its own data shows nothing.
-So one of two statements ends the doubt. An evaluator finds a version from within the rise as good as the last good one, or the operator runs `accept-loss`. The watches then begin again. A doubt remains between the rise and the next evaluation.
+So one of two statements ends the doubt. An evaluator finds a version from within the rise as good as the last good one, or the operator runs `accept-loss`. The watches then take the present level as usual. At first they began again, and a tester's ruin in the next three versions was learnt as usual too. A doubt remains between the rise and the next evaluation.
 
 **A loss near or under zero,** such as a policy gradient's, was in doubt in most looks, for three reasons:
 

@@ -35,6 +35,12 @@ void LossWatch::Take(double loss, double steps, bool is_signed) {
   loss_ = loss;
 }
 
+void LossWatch::Accept() {
+  usual_ = lowest_ = loss_;
+  rising_ = false;
+  Calm();
+}
+
 bool LossWatch::knows() const { return steps_ >= kLeastSteps && losses_ >= kLeastLosses; }
 
 double LossWatch::room() const {

@@ -18,6 +18,8 @@ class LossWatch {
   void Take(double loss, double steps, bool is_signed);
   // For a copy from before a spike, or from within one that a restore has ended.
   void Calm() { high_for_ = 0; }
+  // The last loss is the usual one from now on.
+  void Accept();
 
   [[nodiscard]] bool high() const { return high_for_ > 0; }
   // It may be about to be high.

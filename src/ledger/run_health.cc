@@ -60,9 +60,9 @@ void RunHealth::Take(const proto::Manifest& manifest) {
 }
 
 void RunHealth::AcceptLoss() {
-  watch_ = {};
+  watch_.Accept();
   for (auto& [id, region] : regions_) {
-    region.watch = {};
+    region.watch.Accept();
     region.far = false;
     if (region.vitals.loss) region.accepted = region.MainLoss();
   }
@@ -75,14 +75,14 @@ void RunHealth::TakeEvaluations(const proto::Manifest& manifest) {
   for (const auto& [version, watch] : watch_at_kept_) kept.push_back(version);
   evaluations_.Thin(kept, is_ancestor);
 
-  // The sites' loss then rose with their data, so its usual level is learnt anew.
+  // The sites' loss then rose with their data, so that is its usual level now.
   const Evaluations::Findings found =
       evaluations_.Judge(is_ancestor, std::bind_front(&RunHealth::WasGood, this));
   const bool ends_spike = watch_.high() && IsEvaluatedSound(spike_since_, found);
-  if (ends_spike) watch_ = {};
+  if (ends_spike) watch_.Accept();
   for (auto& [id, region] : regions_) {
     if (ends_spike || (region.watch.high() && IsEvaluatedSound(region.high_since, found)))
-      region.watch = {};
+      region.watch.Accept();
   }
 }
 

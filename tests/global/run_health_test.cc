@@ -330,6 +330,14 @@ TEST_F(RunHealthTest, ALossThatTheOperatorAcceptsIsUsualAndARiseFromThereIsASpik
   EXPECT_EQ(report().good_version(), 90);
 }
 
+TEST_F(RunHealthTest, ARuinRightAfterAnAcceptedRiseIsNamed) {
+  Train(40, {2, 2, 2});
+  Train(10, {3, 3, 3});
+  AcceptLoss();
+  Train(3, {9, 9, 9});
+  EXPECT_EQ(report().spike().since(), 51);
+}
+
 TEST_F(RunHealthTest, AnEvaluatorFindsARuinThatTheSitesLossHides) {
   TrainEvaluated({3, 2.5, 2.2, 2.21, 2.4});
   EXPECT_FALSE(report().has_worsening() || report().has_good_version());
