@@ -38,3 +38,6 @@ A rank whose peer only dialled 5 s later than it then ended with no fate, and wi
 and `Ranks.OneThatLeavesWaitsForTheRefusalThatOnlyItsLatePeerHasHeard` guards against it. A peer that is late looks like one that has ended, so any shorter wait is just another time limit, which the caller can set.
 
 It would not have helped the expected failure either. That rank's hub was stopped before it gave credit, so the update could still count if the peer came back.
+
+**A fifth way,** which the simulator found once its seeds were drawn anew. A rank met another head of its region, and then the first one again, which had refused its update meanwhile. The rank had given that receipt up, so it was not sent, and only its peer heard the refusal.
+A rank's hello now asks for the receipts of such updates too. `SessionTest.AsksTheOldHubAgainForTheReceiptOfWhatItMayHaveTaken` is the test.

@@ -103,6 +103,15 @@ TEST_F(SessionTest, NeverOffersANewHubWhatAnOldOneMayHaveTaken) {
   EXPECT_EQ(Offer(), 2);
 }
 
+TEST_F(SessionTest, AsksTheOldHubAgainForTheReceiptOfWhatItMayHaveTaken) {
+  Upload();
+  Connect("hub_nonce: 2");
+  EXPECT_EQ(session_.Hello().last_receipt(), 0);
+  Connect("hub_nonce: 1 remembers: true last_taken: 1");
+  EXPECT_TRUE(IsNews("first_update: 1 last_update: 1 refusal: 'replaced'"));
+  EXPECT_EQ(session_.Outcome().value().error().code, ErrorCode::kRefused);
+}
+
 TEST_F(SessionTest, OffersANewHubWhatNoHubHasTaken) {
   Upload();
   Offer();

@@ -123,7 +123,10 @@ void Fates::DropNewest(const std::string& reason) {
 }
 
 void Fates::Describe(proto::Hello& hello) const {
-  hello.set_last_receipt(unanswered_.empty() ? newest_ : unanswered_.begin()->first - 1);
+  // A hub that seemed gone may be met again, and have refused an orphan meanwhile.
+  std::uint64_t first_unheard = unanswered_.empty() ? newest_ + 1 : unanswered_.begin()->first;
+  if (!orphans_.empty()) first_unheard = std::min(first_unheard, orphans_.begin()->first);
+  hello.set_last_receipt(first_unheard - 1);
   for (const Carried& updates : carried_) *hello.add_awaits() = ToProto(updates.delta.value());
   hello.set_incarnation(incarnation_);
   proto::Unanswered& asked = *hello.mutable_unanswered();
