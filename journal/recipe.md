@@ -76,13 +76,14 @@ We first believed any site with no peer. Two old tests showed that this also fre
 
 ## Open
 
-The size limit caught the first three of these, so it went before all of its faults were caught by default. Each is caught once the operator declares the rate, the schedule or the tokens, and each has a test that is expected to fail.
+The size limit caught the first three of these, so it went before all of its faults were caught by default. Each is caught once the operator declares the rate, the schedule, the setting or the tokens, and each has a test that is expected to fail.
 
 | The fault | A design that wasn't tried |
 |---|---|
 | The first site has far too high a rate | Each offer states its site's present rate, and hubs compare those statements. The trouble is a next phase whose sites join early, which mustn't stop the last phase's |
 | Late in a decay, a site has up to 4 times the peak rate | The same |
 | A new class of optimizer, or a group of new parameters, has any rate | The same, on the steps that follow from the rates. Muon's rate is 50 times Adam's for a like step, so the rates alone won't do |
+| A site has 100 times the weight decay. That fits Adam's allowance, which counts the decay and refused it only at about 1,000 times. `--setting` catches it | A ceiling on the decay's share of a step, as on the rate. A first site with no decay would need a rule |
 | Tokens are miscounted on the run's own samples | The survey of a set reads its rows, and could record the longest |
 
 A wrong sign and random gradients that [escape the quarantine](../docs/broken-members.md#what-hubs-dont-catch) are open too. In the earlier trial, a known answer caught them: each site makes one pass on weights from a seed, and compares its gradient with the run's. That isn't built.

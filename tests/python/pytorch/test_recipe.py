@@ -146,6 +146,14 @@ def test_an_optimizer_of_another_class_is_refused_if_its_steps_are_far_too_large
         assert refusal
 
 
+def test_a_site_with_a_hundred_times_the_weight_decay_gets_no_work_in(run):
+    sound = Loop(run, lambda model: AdamW(model.parameters(), PEAK, weight_decay=0.1))
+    odd = Loop(run, lambda model: AdamW(model.parameters(), PEAK, weight_decay=10))
+    step_until(lambda: odd.site.receipts, sound.step, odd.step)
+    with known_bug("that decay fits Adam's largest step"):
+        assert odd.refusals()
+
+
 @pytest.mark.parametrize(
     "make",
     [
