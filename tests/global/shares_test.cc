@@ -10,7 +10,6 @@ namespace headwater {
 namespace {
 
 using testing::ElementsAre;
-using testing::FloatNear;
 
 class SharesTest : public testing::Test {
  protected:

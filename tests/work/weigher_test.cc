@@ -11,7 +11,6 @@ namespace headwater {
 namespace {
 
 using testing::DoubleNear;
-using testing::Each;
 using testing::ElementsAre;
 
 struct Trainer {
