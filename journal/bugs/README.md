@@ -354,6 +354,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and its t
 - [A count in a float buffer of one site was set back after an outage](own-count-is-set-back.md)
 - [A program with its own `proto/common.proto` aborted before `main`](own-proto-aborts-program.md)
 - [Versions stopped if a stripe's larger side had no majority of the voters](owners-reach-no-majority.md)
+- [The work of sites that trained apart is added up if they leave in turn (open)](parallel-work-is-added-up.md)
 - [A part that no rank had counted as trained](part-of-no-rank-counts-as-trained.md)
 - [Three things kept a pass from ending](pass-does-not-end.md)
 - [A region's past quarantine stopped the run's count of steps](past-quarantine-stops-the-steps.md)
