@@ -115,3 +115,19 @@ An independent test of new loops lost samples in the adapters, which make the st
   Asking only whether any gradient exists would have been simpler. But DeepSpeed and FSDP keep theirs elsewhere, so every batch would have been dropped.
 - **A Lightning trainer with only `max_steps` made empty epochs for ever** once its data had ended. The callback now stops it.
 - **Still open:** when Lightning reloads a loader, it makes an iterator, drops it and makes another. With workers, the first has read the last batch ahead, and looks like a prefetcher that still has it. After three such epochs the batch fails. Nothing is lost unseen.
+
+## A second test
+
+- **The Trainer's callback named cleared batches too.** It now shares the other adapters' watch, and looks around each backward pass and each `training_step`. It doesn't look after clipping, which writes to gradients that may truly be zero.
+  The ranks agree on the most batches that any has cleared. Those are listed as repeats, and also given back: a step's batches are one draw, and a partly open last draw would hold the pass.
+- **A set that reshuffled itself in `set_epoch` had rows trained 1 to 5 times in 3 epochs** on two sites, which were in different epochs. About 16 rows of such a set are now compared whenever the loader begins.
+  Hiding `set_epoch` would have silently stopped an augmentation by epoch, and a few rows can't tell that from a shuffle. So both are refused, and the error shows `check=False`.
+- **A `collate_fn` hid rows that were `None`,** by refilling the batch, or by returning two fields for two rows. Such a row now raises an error before the function sees it.
+- **Lightning ended its only epoch with the pass not done,** when samples came again after a hub's restart. The callback now adds an epoch, but only if the data's end, and no limit of the user's, has ended the last one.
+
+These are still open:
+
+- A Trainer's `training_step` that makes no backward pass, or that clears DeepSpeed's gradients, changes nothing that the watch sees.
+- A set without `set_epoch` is never compared again.
+- Other dropped rows are seen only by the batch's length.
+- A Trainer in epochs counts failed samples as over, so a new site has no epoch left in which to try them.

@@ -25,6 +25,7 @@ from headwater.errors import HeadwaterError, RefusedError
 from headwater.events import say
 from headwater.pytorch import TorchSite, join
 from headwater.pytorch.feeding.epochs import Epochs
+from headwater.pytorch.feeding.held import Watch, gradients_of
 from headwater.pytorch.feeding.loaders import LeasedLoader
 from headwater.pytorch.feeding.reseeding import reseed_process, reshuffle
 from headwater.pytorch.model.copies import Copies
@@ -96,6 +97,7 @@ class HeadwaterCallback(TrainerCallback):
         self._last_step = 0
         self._resumed_in_epoch: str | None = None  # From this checkpoint, until the first batch.
         self._batches: list[tuple[torch.Tensor, torch.Tensor | int | None]] = []  # Loss, tokens.
+        self._watch, self._cleared = Watch(), 0  # So many of them have left the gradients.
         self._counts: dict[str, int | None] = {}  # Of the step, in each unit that it can count.
 
     def on_init_end(
@@ -108,6 +110,7 @@ class HeadwaterCallback(TrainerCallback):
     ) -> None:
         self._cleanup.close()  # The Trainer may begin again without having ended.
         self._batches.clear()
+        self._watch, self._cleared = Watch(), 0
         loop = _training_loop()
         self._trainer = loop.f_locals["self"]
         callbacks: Any = state.stateful_callbacks
@@ -159,8 +162,11 @@ class HeadwaterCallback(TrainerCallback):
         self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **given: Any
     ) -> None:
         batches, self._batches = self._batches, []
+        cleared, self._watch, self._cleared = self._cleared, Watch(), 0
         if not self.site or not batches:
             return
+        if self._leased and self._watches_gradients:
+            self._leased.leave_out(cleared)
         self.site.report_loss(sum(loss for loss, _ in batches))  # Each is a share of the mean.
         if not self._trainer.is_deepspeed_enabled:
             self._count([tokens for _, tokens in batches])
@@ -187,6 +193,12 @@ class HeadwaterCallback(TrainerCallback):
     @property
     def _is_data_over(self) -> bool:
         return bool(self._leased and self._leased.is_over)
+
+    @property
+    def _watches_gradients(self) -> bool:
+        """DeepSpeed keeps them elsewhere, and steps in the backward pass."""
+        is_leased = bool(self._leased and self._leased.is_leased)
+        return is_leased and not self._trainer.is_deepspeed_enabled
 
     def _check_copies(self, site: TorchSite, copies: Copies) -> None:
         trainer = self._trainer
@@ -254,6 +266,7 @@ class HeadwaterCallback(TrainerCallback):
                 leased.check_collator()
             self._wrap("_run_epoch", partial(self._run_leased_epoch, leased))
             self._wrap("get_batch_samples", partial(self._get_leased_batches, leased))
+            self._wrap("backward", self._backward, self._trainer.accelerator)
         else:
             reshuffle(loader, seed, site._ranks.gather)
         if not has_length(loader):
@@ -298,11 +311,12 @@ class HeadwaterCallback(TrainerCallback):
             return int(self._trainer.state.global_step - self._own_start)
         return site.catch_up(followed, start=self._start_step, end=self._last_step)
 
-    def _wrap(self, name: str, wrapper: Callable[..., Any]) -> None:
+    def _wrap(self, name: str, wrapper: Callable[..., Any], holder: object = None) -> None:
         """Callbacks see no batch and no loss, and can't add an epoch."""
-        method = getattr(self._trainer, name)
-        setattr(self._trainer, name, partial(wrapper, method))
-        self._cleanup.callback(setattr, self._trainer, name, method)
+        holder = holder or self._trainer
+        method = getattr(holder, name)
+        setattr(holder, name, partial(wrapper, method))
+        self._cleanup.callback(setattr, holder, name, method)
 
     def _get_batches_until_end(
         self, method: Callable[..., Any], *given: Any, **named: Any
@@ -332,9 +346,24 @@ class HeadwaterCallback(TrainerCallback):
         tokens = _tokens_in(inputs)
         if self._trainer.is_deepspeed_enabled and self._trainer.accelerator.sync_gradients:
             self._count([*(n for _, n in self._batches), tokens])  # It steps in the backward pass.
+        self._check_gradients()
         loss = method(model, inputs, *more, **named)
         self._batches.append((loss.detach(), tokens))
+        self._check_gradients()
         return loss
+
+    def _backward(self, method: Callable[..., object], *given: Any, **named: Any) -> object:
+        self._check_gradients()
+        found = method(*given, **named)
+        self._watch.note(gradients_of([self._trainer.model]))
+        return found
+
+    def _check_gradients(self) -> None:
+        """A subclass may clear them, as after a NaN."""
+        if self._watches_gradients:
+            if self._watch.are_cleared(gradients := gradients_of([self._trainer.model])):
+                self._cleared = len(self._batches)
+            self._watch.note(gradients)
 
     def _finalize_training(
         self, loop: FrameType, method: Callable[..., object], *given: Any, **named: Any

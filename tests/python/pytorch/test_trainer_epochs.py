@@ -159,3 +159,53 @@ def test_gradients_that_outlast_an_epochs_early_end_are_listed_as_repeats(plain_
     [data] = objects("data", plain_run.folder)
     assert ({*rows}, data["passes_done"]) == ({*range(240)}, 1)
     assert data["repeats"] >= sum(count > 1 for count in Counter(rows).values()) > 0
+
+
+@pytest.mark.parametrize(("bad", "to_none"), [({1, 5}, True), ({3, 11}, False)])
+def test_batches_whose_gradients_a_subclass_clears_come_again(plain_run, bad, to_none):
+    job, held, trained = job_of(plain_run, 96, gradient_accumulation_steps=3), [], []
+    method, model = job.trainer.training_step, job.model
+
+    def guarded(*given):
+        loss = method(*given)
+        held.extend(model.rows[-8:])
+        if len(model.draws) in bad:
+            model.zero_grad(to_none)
+            held.clear()
+        return loss
+
+    def step():
+        trained.extend(held)
+        held.clear()
+
+    job.trainer.training_step, job.each_step = guarded, step
+    job.train()
+    assert {*trained} == {*range(96)}
+    assert objects("data", plain_run.folder)[0]["passes_done"] == 1
+
+
+class Turning(torch.utils.data.Dataset):
+    def __init__(self, by):
+        self.by, self.epoch = by, 0
+
+    def __len__(self):
+        return 40
+
+    def __getitem__(self, index):
+        return {"input_ids": torch.full((LENGTH,), (index + self.by * self.epoch) % 40)}
+
+    def set_epoch(self, epoch):
+        self.epoch = epoch
+
+
+@pytest.mark.parametrize("workers", [0, 1])
+def test_a_set_that_reorders_itself_is_stopped_before_that_epoch(plain_run, workers):
+    def job(by, **options):
+        return job_of(plain_run, Turning(by), 3, options=options, dataloader_num_workers=workers)
+
+    with pytest.raises(HeadwaterError, match=r"set_epoch has changed.*check=False"):
+        (stopped := job(7)).train()
+    stopped.callback.site.leave()
+    assert sorted(stopped.model.rows) == [*range(40)]
+    assert job(0).train().rates
+    assert job(7, data=Data("augmented", 40, check=False)).train().rates

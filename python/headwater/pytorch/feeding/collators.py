@@ -24,6 +24,11 @@ class Checked:
 
     def __call__(self, rows: Any) -> Any:
         given = [*rows] if isinstance(rows, list) else None  # A collator may change the list.
+        if given and any(row is None for row in given):
+            raise HeadwaterError(
+                "a row of the training set is None, and the run would count it as trained. Filter "
+                "the data set instead, or pass data=False to HeadwaterCallback"
+            )
         batch = self._collate(rows)
         if given and not (has_length(batch, len(given)) or _is_packed(given, batch)):
             raise HeadwaterError(
@@ -36,7 +41,7 @@ class Checked:
 
 
 def _is_packed(rows: list[Any], batch: Any) -> bool:
-    if batch is None or any(row is None for row in rows):
+    if batch is None:
         return False
     fields = batch.items() if isinstance(batch, Mapping) else ()
     tensors = {name: each for name, each in fields if torch.is_tensor(each) and each.ndim}

@@ -21,11 +21,28 @@ def trace_of(gradients: list[torch.Tensor]) -> Trace:
     return len(gradients), sum(each._version for each in gradients)
 
 
-class Held:
+class Watch:
+    """Sees whether a loop has cleared its gradients."""
+
+    def __init__(self) -> None:
+        self._trace = NO_GRADIENTS
+
+    def note(self, gradients: list[torch.Tensor]) -> None:
+        """Call after a backward pass. A stack that keeps its gradients elsewhere shows none."""
+        self._trace = trace_of(gradients)
+
+    def are_cleared(self, gradients: list[torch.Tensor]) -> bool:
+        """Since they were noted."""
+        has_changed = self._trace not in (NO_GRADIENTS, trace_of(gradients))
+        return has_changed and not any(_own_part(each).any() for each in gradients)
+
+
+class Held(Watch):
     """A batch that it leaves out comes again, as any that no step names."""
 
     def __init__(self, register: Register) -> None:
-        self._stubs, self._trace = NO_STUBS, NO_GRADIENTS
+        super().__init__()
+        self._stubs = NO_STUBS
         register.on_give_back.add(self)
 
     @property
@@ -41,14 +58,9 @@ class Held:
     def clear(self) -> None:
         self._stubs, self._trace = NO_STUBS, NO_GRADIENTS
 
-    def note(self, gradients: list[torch.Tensor]) -> None:
-        """Call after a backward pass. A stack that keeps its gradients elsewhere shows none."""
-        self._trace = trace_of(gradients)
-
     def check(self, gradients: list[torch.Tensor]) -> None:
         """Lets go of all batches if the loop has since cleared the gradients that were noted."""
-        has_changed = self._trace not in (NO_GRADIENTS, trace_of(gradients))
-        if has_changed and not any(_own_part(each).any() for each in gradients):
+        if self.are_cleared(gradients):
             self.clear()
 
 

@@ -10,7 +10,13 @@ from itertools import islice
 from typing import Any
 
 import numpy as np
-from torch.utils.data import BatchSampler, DistributedSampler, IterableDataset, SequentialSampler
+from torch.utils.data import (
+    BatchSampler,
+    DistributedSampler,
+    IterableDataset,
+    SequentialSampler,
+    Subset,
+)
 
 from headwater.data import Data
 from headwater.errors import HeadwaterError, RefusedError
@@ -19,7 +25,7 @@ from headwater.pytorch.feeding.chunks import rows_of
 from headwater.pytorch.feeding.collators import Checked
 from headwater.pytorch.feeding.stream_files import StreamFiles
 from headwater.pytorch.site import TorchSite
-from headwater.samples.content import Content, content_of, digest_in_worker
+from headwater.samples.content import Content, content_of, digest_in_worker, fixed_seeds
 from headwater.samples.files import Files
 from headwater.samples.likeness import NO_LIKENESS, Likeness
 from headwater.samples.supply import ENDING_POLL_S, Outlook, Supply
@@ -27,6 +33,7 @@ from headwater.samples.tickets import INDEX, NO_STUBS, Stubs
 
 # A site that stops in the middle of a file leaves all of it to be trained again.
 FEWEST_FILES = 32
+ROWS_COMPARED = 16  # Each time that the loader begins, if the set has a `set_epoch`.
 TURN_OFF = "pass data=False to HeadwaterCallback"
 
 
@@ -90,6 +97,12 @@ class Feed:
         self.supply.register.name(stubs)
         self._named = stubs
 
+    def leave_out(self, batches: int) -> None:
+        """The gradients have lost so many of their first batches, perhaps on one rank only."""
+        lost = self._named[: max(0, batches * self._size - len(self._kept))]
+        self.supply.doubt(lost)
+        self.supply.register.give_back(lost)
+
     def _read(self) -> Iterator[Any]:
         yield from [*self._ahead]  # The last epoch's loader had taken them.
         while things := self._take_more():
@@ -109,8 +122,11 @@ class Feed:
 
 class RowFeed(Feed):
     part = 0, 1  # Of each batch, unless Accelerate picks this rank's part later.
+    check: Callable[[], None] | None = None  # Of the rows, once the loader has set their epoch.
 
     def _read(self) -> Iterator[Any]:
+        if self.check:
+            self.check()
         return islice(super()._read(), self.part[0], None, self.part[1])
 
     def __len__(self) -> int:
@@ -207,6 +223,11 @@ class LeasedLoader:
         self._batches = None
         if self._feed:
             self._feed.begin_epoch()
+
+    def leave_out(self, batches: int) -> None:
+        """As for `Feed`. Every rank must call it before each step."""
+        if (batches := self._site._ranks.most(batches)) and self._feed:
+            self._feed.leave_out(batches)
 
     def read_step(
         self, unstepped: int, read: Callable[..., Any], *given: Any, **named: Any
@@ -316,12 +337,34 @@ class LeasedLoader:
             data, name=name, content=content, likeness=likeness, passes=passes
         )
 
-    def _digest(self) -> Content:
-        loader, rows = self._loader, self._loader.dataset
+    def _digest(self, indices: range | None = None) -> Content:
+        loader = self._loader
+        rows = Subset(loader.dataset, indices) if indices else loader.dataset
         if not loader.num_workers:
             return content_of(rows)
         names = "worker_init_fn", "multiprocessing_context"
         return digest_in_worker(rows, **{name: getattr(loader, name) for name in names})
+
+    def _check_of_order(self, data: Data) -> Callable[[], None] | None:
+        """None for a set that has no epochs, or whose rows can't be compared."""
+
+        def digest() -> bytes | None:
+            with suppress(HeadwaterError), fixed_seeds():
+                return self._digest(range(0, data.size, max(1, data.size // ROWS_COMPARED)))[0]
+            return None
+
+        def check() -> None:
+            if digest() != first:
+                raise HeadwaterError(
+                    "the training set's set_epoch has changed its rows, and the run hands rows out "
+                    "by their index. If it shuffles them, remove that, since the run shuffles. If "
+                    "each index keeps its sample, and only its augmentation changes, pass "
+                    f'data=headwater.Data("train", {data.size}, check=False) to HeadwaterCallback'
+                )
+
+        has_epochs = data.check and hasattr(self._loader.dataset, "set_epoch")
+        first = digest() if has_epochs else None
+        return check if first and digest() == first else None
 
     def _lease_rows(self, data: Data) -> None:
         outer = self._loader.batch_sampler
@@ -339,6 +382,7 @@ class LeasedLoader:
 
         self._feed = RowFeed(self._batcher.sampler, supply, take, size // self.together)
         self._feed.part, self._feed.has_one_iterator = part, self._loader.persistent_workers
+        self._feed.check = self._check_of_order(data)
         self._replace(self._batcher, sampler=self._feed)
 
     def _files(self) -> Data:

@@ -49,6 +49,11 @@ class Orders:
     def __len__(self) -> int:
         return len(self._batches)
 
+    @property
+    def has_run_out(self) -> bool:
+        """Whether the run had no free sample at the last request."""
+        return isinstance(self._batches, Batches) and self._batches._supply.has_run_out
+
     def remain(self) -> bool:
         """As for `Batches`. Another sampler is taken to have more."""
         return self._batches.remain() if isinstance(self._batches, Batches) else True
@@ -82,6 +87,13 @@ class Reader:
         if self._keep:
             kept = [at for at, row in enumerate(rows) if self._keep(row)]
             return ticket[kept], [rows[at] for at in kept]
+        for at, row in enumerate(rows if isinstance(rows, list | tuple) else ()):
+            if row is None:
+                raise HeadwaterError(
+                    f"a row is None, at place {at} of the samples {[*order]!r:.80}, and the run "
+                    "would count it as trained. Pass keep=lambda row: row is not None to "
+                    "headwater.loader, so that the ticket leaves it out"
+                )
         return ticket, rows
 
     def collate(self, found: tuple[Ticket, Any]) -> tuple[Ticket, Any]:
