@@ -12,6 +12,7 @@ Some entries cite the design study, or a review. Those were earlier experiments,
 | Entry | Subject |
 |---|---|
 | [main-job](main-job.md) | Halvard's job, its scaled copy and what is timed |
+| [where-the-time-goes](where-the-time-goes.md) | The main job beside its limit: phases, requests and waits |
 | [stand-in](stand-in.md) | A language model that 96 sites can train on one machine |
 | [baseline](baseline.md) | Commit `2b779bf`, and the target loss that it set |
 | [late-checks](late-checks.md) | Broken sites at full size, panels of 512 rows, and Adagrad on sparse rows. The packages, old runs and sanitizers |
